@@ -766,13 +766,15 @@ components:
         cluster: {type: string, description: The id of the cluster.}
     StatusReply:
       type: object
-      required: [result, nodes, silent, routes, settled]
+      required: [result, nodes, silent, routes, settled, aside]
       properties:
         result: {const: status}
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeStatus'}}
         silent: {type: array, items: {type: string}}
         routes: {type: array, items: {$ref: '#/components/schemas/Route'}}
         settled: {type: boolean}
+        placer: {type: string, description: The node that decides where shards go. Absent while one is being chosen.}
+        aside: {type: array, items: {type: string}, description: Nodes that get no shards because they were slow.}
     ErrorCode:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
              no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,
@@ -904,6 +906,34 @@ components:
         pool: {$ref: '#/components/schemas/PoolStatus'}
         stalled: {$ref: '#/components/schemas/Stalled'}
         format: {type: integer, format: int32}
+        report: {$ref: '#/components/schemas/NodeReport'}
+    NodeReport:
+      type: object
+      description: What a node has measured in the last few seconds, for the placer.
+      required: [map, load, peers, buckets, doubts_store, indivisible]
+      properties:
+        map: {type: integer, format: int64}
+        load: {type: integer, format: int64}
+        peers: {type: array, items: {$ref: '#/components/schemas/PeerWait'}}
+        buckets: {type: array, items: {$ref: '#/components/schemas/BucketWait'}}
+        doubts_store: {type: boolean}
+        upload_millis: {type: integer, format: int64}
+        indivisible: {type: array, items: {type: string}}
+    PeerWait:
+      type: object
+      required: [address, low_millis, high_millis]
+      properties:
+        address: {type: string}
+        low_millis: {type: integer, format: int64}
+        high_millis: {type: integer, format: int64}
+    BucketWait:
+      type: object
+      required: [bucket, logs, low_millis, high_millis]
+      properties:
+        bucket: {type: integer, format: int32}
+        logs: {type: integer, format: int32}
+        low_millis: {type: integer, format: int64}
+        high_millis: {type: integer, format: int64}
     Stalled:
       type: object
       required: [count, oldest]

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param run names this run of its process
  * @param beat rises with every status that this run gives out
  * @param format the newest stored format that its release knows, or 0 if that is the first
- * @param steady whether it may be handed shards: work does not queue there, and it has not failed lately
- * @param failedLately it is not even to inherit shards, if others can
+ * @param steady whether it may be handed shards: calls do not queue there, and it has not failed lately or been set aside
+ * @param failedLately it has lately crashed again and again, lost a claim, or been too slow
  * @param lagging a ping would wait there, or be turned away, so one that goes unanswered is no sign of a cut
- * @param capacity the load that would keep all its cores busy, or less if it has failed to keep up
+ * @param capacity the load that would keep all its cores busy
+ * @param report absent if the status was read from its heartbeat
  */
 public record NodeStatus(
         String address,
@@ -31,7 +32,8 @@ public record NodeStatus(
         List<ShardStatus> shards,
         PoolStatus pool,
         Stalled stalled,
-        int format) {
+        int format,
+        @Nullable NodeReport report) {
     /**
      * A shard that the node serves, or is taking over while {@code serving} is false.
      *

@@ -208,9 +208,18 @@ public sealed interface Reply {
      *
      * @param silent addresses of nodes that have a heartbeat object but show no sign of life
      * @param settled every shard is served, and none is about to move
+     * @param placer the address of the node that decides where shards go. It is absent while one is being chosen
+     * @param aside addresses of nodes that get no shards, since they were much slower than the others
      */
     @JsonTypeName("status")
-    record Status(List<NodeStatus> nodes, List<String> silent, List<Route> routes, boolean settled) implements Reply {}
+    record Status(
+            List<NodeStatus> nodes,
+            List<String> silent,
+            List<Route> routes,
+            boolean settled,
+            @Nullable String placer,
+            List<String> aside)
+            implements Reply {}
 
     /** One shard's answer. The next shard starts at {@code end}. */
     @JsonTypeName("pack_use")

@@ -44,6 +44,12 @@ record Diagnosis(Reply.Status status) {
             reasons.add(new Reason(
                     DEGRADED, address + " shows no sign of life", "start the node at " + address + " again"));
         }
+        for (String address : status.aside()) {
+            reasons.add(new Reason(
+                    DEGRADED,
+                    address + " was much slower than the other nodes, and gets no shards for now",
+                    "check the processors of the node at " + address + ", and its link to the store"));
+        }
         if (reasons.isEmpty() && !status.settled()) {
             reasons.add(new Reason(HEALTHY, "shards are being shared out", WATCH));
         }

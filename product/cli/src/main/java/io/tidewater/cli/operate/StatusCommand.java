@@ -42,6 +42,7 @@ public final class StatusCommand extends ClientAction {
             List<String> reasons,
             @Nullable String next,
             List<NodeStatus> nodes,
+            @Nullable String placer,
             @Nullable List<Manifest.Tablet> tablets) {}
 
     @Parameters(paramLabel = "TABLE", arity = "0..1", description = "Say why this table waits.")
@@ -111,6 +112,7 @@ public final class StatusCommand extends ClientAction {
                 verdict.reasons().stream().map(Reason::text).toList(),
                 verdict.next(),
                 look.status() == null ? List.of() : look.status().nodes(),
+                look.status() == null ? null : look.status().placer(),
                 table == null ? null : look.tablets());
     }
 
@@ -123,7 +125,7 @@ public final class StatusCommand extends ClientAction {
         }
         long now = terminal.clock().millis();
         var nodes = new TextTable()
-                .row("NODE", "UP", "SHARDS", "TABLETS", "ROWS/S", "UNMERGED", "OLDEST", "WORKERS", "QUEUED");
+                .row("NODE", "UP", "SHARDS", "TABLETS", "ROWS/S", "UNMERGED", "OLDEST", "WORKERS", "QUEUED", "ROLE");
         for (NodeStatus node : look.status().nodes()) {
             List<ShardStatus> shards = node.shards();
             long oldest = shards.stream()
@@ -143,8 +145,16 @@ public final class StatusCommand extends ClientAction {
                             .sum()),
                     oldest == 0 ? "-" : Units.duration(Duration.ofMillis(oldest)),
                     node.pool().running() + "/" + node.pool().workers(),
-                    Units.number(node.pool().triggered() + node.pool().background()));
+                    Units.number(node.pool().triggered() + node.pool().background()),
+                    roleOf(node.address(), look.status()));
         }
         return "\n\n" + nodes;
+    }
+
+    private static String roleOf(String address, Reply.Status status) {
+        if (status.aside().contains(address)) {
+            return "aside";
+        }
+        return address.equals(status.placer()) ? "placer" : "-";
     }
 }

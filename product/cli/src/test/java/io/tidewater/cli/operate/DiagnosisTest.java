@@ -111,9 +111,11 @@ class DiagnosisTest {
                 List.of(shard),
                 new PoolStatus(4, 0, 0, 0, 0, 0),
                 stalled,
-                2);
+                2,
+                null);
         var route = new Route("7", 0, HashSpace.SIZE, "http://a");
-        return new Diagnosis(new Reply.Status(List.of(node), List.of(silent), List.of(route), serving));
+        return new Diagnosis(
+                new Reply.Status(List.of(node), List.of(silent), List.of(route), serving, null, List.of()));
     }
 
     private static Reason tablet(Progress progress) {

@@ -2,19 +2,17 @@ package io.tidewater.core.control;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
-import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.control.Survey.Holder;
+import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Timing;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UndefinedEquals") // Futures are keys by identity.
 public final class Directory {
 
-    /** A node that serves a shard or is taking it over. */
-    public record Holder(NodeStatus node, ShardStatus shard) {}
-
     /**
      * A shard that no able node has.
      *
@@ -39,11 +34,6 @@ public final class Directory {
 
     private static final Duration REST = Duration.ofSeconds(20);
 
-    private static final Comparator<Holder> CREDIBILITY = Comparator.<Holder, Boolean>comparing(
-                    holder -> holder.node().storeReachable())
-            .thenComparing(holder -> holder.shard().serving())
-            .thenComparingLong(holder -> holder.shard().epoch());
-
     private final @Nullable String cluster;
     private final ShardMap map;
     private final Scheduler loop;
@@ -52,7 +42,7 @@ public final class Directory {
     private final Map<ShardId, Long> lastLoads = new HashMap<>();
     private final Map<ShardId, Long> takeAtNanos = new HashMap<>();
     private final Map<CompletableFuture<Reply>, List<Route>> doubters = new LinkedHashMap<>();
-    private Map<String, Holder> holders = Map.of();
+    private Survey survey = new Survey(ClusterMap.empty(0), List.of(), List.of());
     private Map<String, Route> routesByShard = Map.of();
     private Reply.Routes routes = Reply.Routes.NONE;
     private List<Orphan> orphans = List.of();
@@ -76,17 +66,15 @@ public final class Directory {
         patientUntilNanos = loop.nanoTime() + patience.toNanos();
     }
 
-    public void update(List<NodeStatus> live, Heirs heirs) {
-        holders = new HashMap<>();
-        for (NodeStatus node : live) {
-            for (ShardStatus shard : node.shards()) {
-                map.learn(shard.id());
-                holders.merge(shard.id(), new Holder(node, shard), (a, b) -> CREDIBILITY.compare(a, b) >= 0 ? a : b);
-            }
-        }
-        var unheld = new ArrayList<ShardId>();
+    public void update(Survey fresh) {
+        survey = fresh;
+        List<NodeStatus> live = survey.live();
+        live.forEach(node -> node.shards().forEach(shard -> map.learn(shard.id())));
+        var dealt = new LinkedHashMap<ShardId, String>();
+        long load = 0;
         for (ShardId shard : map.shards()) {
-            Holder holder = holders.get(shard.name());
+            Holder holder = holderOf(shard);
+            load += holder == null ? 0 : holder.shard().load();
             if (holder != null && holder.node().storeReachable()) {
                 lastHolders.put(shard, holder);
                 if (holder.shard().serving()) {
@@ -94,7 +82,10 @@ public final class Directory {
                 }
                 takeAtNanos.remove(shard);
             } else {
-                unheld.add(shard);
+                Optional.ofNullable(lastHolders.get(shard))
+                        .flatMap(survey::standbyOf)
+                        .or(() -> survey.takerOfStray(shard))
+                        .ifPresent(taker -> dealt.put(shard, taker));
                 takeAtNanos.computeIfAbsent(
                         shard,
                         _ -> loop.nanoTime()
@@ -103,7 +94,6 @@ public final class Directory {
                                         graceFor(shard, live).toNanos()));
             }
         }
-        Map<ShardId, String> dealt = deal(unheld, heirs);
         orphans = dealt.entrySet().stream()
                 .map(deal -> new Orphan(
                         deal.getKey(),
@@ -111,9 +101,7 @@ public final class Directory {
                         Duration.ofNanos(loop.nanoTime() - takeAtNanos.getOrDefault(deal.getKey(), 0L))))
                 .toList();
         publish(dealt, live);
-        noteLoad(holders.values().stream()
-                .mapToLong(holder -> holder.shard().load())
-                .sum());
+        noteLoad(load);
     }
 
     /**
@@ -130,28 +118,6 @@ public final class Directory {
             knownLoad = Math.clamp(knownLoad, load, load + load / 2);
             loadKnownNanos = now;
         }
-    }
-
-    private Map<ShardId, String> deal(List<ShardId> unheld, Heirs heirs) {
-        var estates = new IdentityHashMap<NodeStatus, Map<String, String>>();
-        var takers = new HashMap<String, String>();
-        var strays = new ArrayList<String>();
-        for (ShardId shard : unheld) {
-            Holder last = lastHolders.get(shard);
-            String heir = last == null
-                    ? null
-                    : estates.computeIfAbsent(last.node(), heirs::of).get(shard.name());
-            if (heir == null) {
-                strays.add(shard.name());
-            } else {
-                takers.put(shard.name(), heir);
-            }
-        }
-        takers.putAll(heirs.ofStrays(strays));
-        var dealt = new LinkedHashMap<ShardId, String>();
-        unheld.forEach(
-                shard -> Optional.ofNullable(takers.get(shard.name())).ifPresent(taker -> dealt.put(shard, taker)));
-        return dealt;
     }
 
     /** The load that the shard was last known to have, or half of its parent's. */
@@ -177,7 +143,7 @@ public final class Directory {
     private void publish(Map<ShardId, String> dealt, List<NodeStatus> live) {
         var fresh = new LinkedHashMap<String, Route>();
         for (ShardId shard : map.shards()) {
-            Holder holder = holders.get(shard.name());
+            Holder holder = holderOf(shard);
             Holder last = lastHolders.get(shard);
             boolean inGrace = loop.nanoTime() - takeAtNanos.getOrDefault(shard, loop.nanoTime()) < 0;
             String address = inGrace
@@ -211,8 +177,8 @@ public final class Directory {
         return routesByShard.getOrDefault(shard.name(), shard.routeTo(null));
     }
 
-    public @Nullable Holder holderOf(ShardId shard) {
-        return holders.get(shard.name());
+    private @Nullable Holder holderOf(ShardId shard) {
+        return survey.holderOf(shard.name());
     }
 
     /** Whether for some time no route has changed and the load has not risen. */

@@ -2,7 +2,6 @@ package io.tidewater.core.control;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.runtime.Timing;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -41,10 +40,10 @@ final class Lag {
         probes.add(new Probe(queue));
     }
 
-    /** @param known a delay that is measured elsewhere */
-    void tick(Duration known) {
+    /** Gives the longest wait in any queue, in nanoseconds, that of the loop included. */
+    long tick(long loopNanos) {
         long now = loop.nanoTime();
-        long worst = known.toNanos();
+        long worst = loopNanos;
         for (Probe probe : probes) {
             if (probe.waiting) {
                 worst = Math.max(worst, now - probe.sentNanos);
@@ -59,6 +58,7 @@ final class Lag {
         if (worst > timing.isolation().toNanos() / 2) {
             jammedUntilNanos = now + timing.failureTimeout().toNanos();
         }
+        return worst;
     }
 
     /** Whether a ping would wait so long that its sender may give it up. */

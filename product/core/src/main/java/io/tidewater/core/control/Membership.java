@@ -1,5 +1,6 @@
 package io.tidewater.core.control;
 
+import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.error.ErrorCode;
@@ -15,6 +16,7 @@ import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +43,8 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+    private static final int PATIENCE_PER_WAIT = 8;
+
     private final String address;
     private final Environment env;
     private final Scheduler loop;
@@ -58,7 +62,10 @@ public final class Membership {
     private List<String> formerShards = List.of();
     private boolean ringChanged;
     private long latenessNanos;
+
+    /** How long a ping has lately waited here, or at most neighbours. */
     private long slownessNanos;
+
     private long lastTickNanos;
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
@@ -69,8 +76,8 @@ public final class Membership {
     private long inTouchMillis;
     private String lastPingFailure = "they do not answer";
     private volatile boolean metPeers;
-    /** When more than half of its peers had last answered a ping, however late. */
-    private long answeredNanos;
+    /** For long, half of its neighbours have neither answered a ping, however late, nor sent one. */
+    private boolean unheard;
 
     private boolean joined;
     private volatile boolean left;
@@ -99,7 +106,6 @@ public final class Membership {
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
-                    answeredNanos = lastTickNanos;
                     joined = true;
                     return restarts;
                 });
@@ -153,11 +159,6 @@ public final class Membership {
         return formerShards;
     }
 
-    /** How late the last tick came, which is how long tasks queue for the loop. */
-    public Duration lateness() {
-        return Duration.ofNanos(latenessNanos);
-    }
-
     /** Names a queue that pings pass through. May be called from any thread. */
     public void watchForLag(Executor queue) {
         lag.watch(queue);
@@ -169,7 +170,7 @@ public final class Membership {
 
     /** Whether this node's lag could be why pings go unanswered. A short one makes them late, and explains no long silence. */
     public boolean explainsSilence() {
-        return lastTickNanos - answeredNanos > timing.longSilence().toNanos() ? lag.isJammed() : lag.isLagging();
+        return unheard ? lag.isJammed() : lag.isLagging();
     }
 
     public void tick() {
@@ -182,10 +183,12 @@ public final class Membership {
             });
         }
         latenessNanos = Math.max(0, now - lastTickNanos - timing.tick().toNanos());
-        slownessNanos = Math.max(
+        long answers = Outliers.middle(
+                peers.values().stream().filter(peer -> peer.watched).map(peer -> peer.answerNanos), 0L);
+        slownessNanos = Math.clamp(
+                Math.max(lag.tick(latenessNanos), answers),
                 slownessNanos - slownessNanos / 8,
-                Math.min(latenessNanos, timing.suspicion().toNanos()));
-        lag.tick(lateness());
+                timing.isolation().toNanos() / 2);
         lastTickNanos = now;
         if (ringChanged) {
             chooseWatched();
@@ -228,13 +231,11 @@ public final class Membership {
     private void judgeCut() {
         metPeers = metPeers || isMost(Peer::wasMet, this::mayYetOnlyAnswer);
         List<Peer> near = peers.values().stream().filter(peer -> peer.watched).toList();
-        long unanswered = near.stream()
+        long silent = near.stream()
                 .filter(peer ->
-                        lastTickNanos - peer.reachedNanos > timing.isolation().toNanos())
+                        peer.silenceAt(lastTickNanos) > timing.longSilence().toNanos())
                 .count();
-        if (unanswered == 0 || 2 * unanswered < near.size()) {
-            answeredNanos = lastTickNanos;
-        }
+        unheard = silent > 0 && 2 * silent >= near.size();
         if (isMost(this::isInTouch, this::onlyAnswers)) {
             cutNanos = 0;
             inTouchMillis = loop.wallMillis();
@@ -267,6 +268,7 @@ public final class Membership {
                 peer.nextPingNanos = lastTickNanos;
                 peer.reachedNanos = isSuspect(peer) ? peer.reachedNanos : lastTickNanos;
             }
+            peer.waits = watched == peer.watched ? peer.waits : new Waits();
             peer.watching &= watched;
             peer.watched = watched;
         }
@@ -284,6 +286,42 @@ public final class Membership {
                 .map(peer -> peer.status)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    public List<NodeStatus> neighbours() {
+        return peers.values().stream()
+                .filter(peer -> peer.watched)
+                .flatMap(peer -> Stream.ofNullable(peer.status))
+                .toList();
+    }
+
+    public @Nullable NodeStatus statusOf(String peerAddress) {
+        return peerAt(peerAddress).status;
+    }
+
+    /**
+     * Notes how long each neighbour is taking to answer, and gives the figures of those that are not prompt. One that says
+     * nothing at all, or loses pings without lagging, is dead or cut off, and not slow. Called once a tick.
+     */
+    public List<NodeReport.PeerWait> sampleWaits() {
+        long now = loop.nanoTime();
+        var figures = new ArrayList<NodeReport.PeerWait>();
+        for (Peer peer : peers.values()) {
+            boolean lags = peer.status != null && peer.status.lagging();
+            if (peer.watched
+                    && !lags
+                    && now - peer.reachedNanos > timing.isolation().toNanos()) {
+                peer.waits = new Waits();
+            } else if (peer.watched && peer.wasMet()) {
+                if (peer.silenceAt(now) < timing.storeTimeout().toNanos()) {
+                    peer.waits.sample(Math.max(peer.answerNanos, peer.pinging ? now - peer.pingedNanos : 0));
+                }
+                if (peer.waits.highMillis() > timing.prompt().toMillis()) {
+                    figures.add(new NodeReport.PeerWait(peer.address, peer.waits.lowMillis(), peer.waits.highMillis()));
+                }
+            }
+        }
+        return figures;
     }
 
     /** Leaves out those that said they were stopping. */
@@ -381,6 +419,7 @@ public final class Membership {
     public void heard(NodeStatus status) {
         if (!status.address().equals(address)) {
             Peer peer = peerAt(status.address());
+            peer.spokeNanos = loop.nanoTime();
             peer.movedHeartbeats = 0;
             peer.foreignRun = null;
             peer.ticksUnanswered = 0;
@@ -394,10 +433,16 @@ public final class Membership {
             if (peer.watched) {
                 pingUnlessPinging(peer);
             } else if (!peer.dead) {
-                long soon = peer.pingedNanos + timing.suspicion().toNanos();
-                peer.nextPingNanos = soon - peer.nextPingNanos < 0 ? soon : peer.nextPingNanos;
+                announceTo(peer.address);
             }
         }
+    }
+
+    /** Brings the next ping of one peer forward. */
+    public void announceTo(String peerAddress) {
+        Peer peer = peerAt(peerAddress);
+        long soon = peer.pingedNanos + timing.suspicion().toNanos();
+        peer.nextPingNanos = soon - peer.nextPingNanos < 0 ? soon : peer.nextPingNanos;
     }
 
     private void pingUnlessPinging(Peer peer) {
@@ -445,9 +490,14 @@ public final class Membership {
         return peer.watched ? timing.tick() : timing.farPingInterval(peers.size());
     }
 
-    /** A node that is itself slow may be the reason that it hears nothing, so it accuses later. */
+    /**
+     * A node that is itself slow accuses later, by up to 18 s. Its own queues may be why it hears nothing, its peer is likely to
+     * be short of the same thing, and it could not carry more shards.
+     */
     private long silenceNanos(Peer peer) {
-        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).toNanos() + 4 * slownessNanos;
+        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).toNanos()
+                + PATIENCE_PER_WAIT
+                        * Math.max(0, slownessNanos - timing.quickHeartbeat().toNanos());
     }
 
     /**
@@ -499,13 +549,19 @@ public final class Membership {
     private static boolean sameClaims(NodeStatus a, NodeStatus b) {
         return a.run().equals(b.run())
                 && a.steady() == b.steady()
-                && Placement.isAble(a) == Placement.isAble(b)
+                && Survey.isAble(a) == Survey.isAble(b)
+                && mapOf(a) >= mapOf(b)
                 && a.shards().size() == b.shards().size()
                 && IntStream.range(0, a.shards().size())
                         .allMatch(i ->
                                 a.shards().get(i).id().equals(b.shards().get(i).id())
                                         && a.shards().get(i).epoch()
                                                 == b.shards().get(i).epoch());
+    }
+
+    private static long mapOf(NodeStatus node) {
+        NodeReport report = node.report();
+        return report == null ? 0 : report.map();
     }
 
     private void ping(Peer peer) {
@@ -540,6 +596,7 @@ public final class Membership {
                     peer.calledNanos = loop.nanoTime();
                 }
                 peer.everReached = true;
+                peer.answerNanos = loop.nanoTime() - peer.pingedNanos;
                 peer.watching = peer.watched;
                 peer.reachedNanos = loop.nanoTime();
                 heard(pong.status());

@@ -36,6 +36,9 @@ final class Peer {
     /** When its last ping arrived, or this node last began to expect one. */
     long calledNanos;
 
+    /** When it last answered a ping or sent one. */
+    long spokeNanos;
+
     /** When it last showed any sign of life. */
     long aliveNanos;
 
@@ -46,6 +49,11 @@ final class Peer {
 
     /** Ticks, not time, so that a pause of this node does not count against the peer. */
     int ticksUnanswered;
+
+    /** How long its last answer took, and its answers of late. */
+    long answerNanos;
+
+    Waits waits = new Waits();
 
     boolean reading;
 
@@ -58,6 +66,7 @@ final class Peer {
         this.address = address;
         this.reachedNanos = now;
         this.calledNanos = now;
+        this.spokeNanos = now;
         this.aliveNanos = now;
         this.pingedNanos = now;
         this.nextPingNanos = now;
@@ -67,6 +76,10 @@ final class Peer {
     /** Whether pings have ever gone both ways. */
     boolean wasMet() {
         return everReached && everCalled;
+    }
+
+    long silenceAt(long now) {
+        return now - spokeNanos;
     }
 
     boolean hasStore() {

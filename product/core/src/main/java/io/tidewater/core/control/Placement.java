@@ -1,27 +1,47 @@
 package io.tidewater.core.control;
 
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
+import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which shards should move or split, as pure functions of the live nodes' statuses. Every node works out the same answers
- * and acts on those that name it, so there is no leader; when views differ, the logs settle it.
+ * The next {@link ClusterMap}, as a pure function of the last one and of what the nodes report. It empties nodes that are
+ * {@link Outliers} or are stopping, levels the rest, orders splits, and gives each shard a standby.
  *
- * <p>There is one rule. A node's <em>level</em> is its share of the hash space for its size, plus the load that it is
- * offered beyond half its capacity. A shard moves between nodes whose levels are more than a band apart, if the taker
- * stays below the giver's old level even with a price added to the shard. Each move so lowers the higher of two levels,
- * and under a steady load they come to an end.
+ * <p>A node's <em>level</em> is its share of the hash space for its size, plus the load that it is offered beyond half its
+ * capacity. A shard moves between nodes whose levels are more than a band apart, if the taker stays below the giver's old
+ * level even with a price added to the shard. Each move so lowers the higher of two levels, and moves come to an end.
  */
 public final class Placement {
+
+    /** The offered load that keeps one core busy. */
+    static final long LOAD_PER_CORE = 60_000_000;
+
+    /** Beyond this the node's one loop is the limit. */
+    private static final int MOST_USEFUL_CORES = 16;
+
     /** The level of a node that has just its share of the hash space, and so of the tables and of the next burst. */
     private static final double FAIR_SHARE = 0.5;
 
@@ -37,239 +57,384 @@ public final class Placement {
      * A steady load measures some percent apart from time to time, so the taker's is taken to be higher. The allowance
      * grows once shards have come to rest, or noise would sooner or later set off every move that had just failed the test.
      */
-    private static final double NOISE_IN_MOTION = 1.05;
+    static final double NOISE_IN_MOTION = 1.05;
 
     private static final double NOISE_AT_REST = 1.2;
 
     /** Once shards have come to rest, the slack is this many times as wide. */
     private static final double SLACK_AT_REST = 3;
 
-    /** A node whose excess is above this is past its capacity by more than noise, and gets no slack. */
-    private static final double OVERLOADED = 1.05;
-
-    /** One log carries about this load, with one write at a time. */
+    /** One log carries about this load. */
     private static final long HOT_LOAD = 120_000_000;
 
     /** Splits for load stop at this many times the usual number of shards, since each has its own bill. */
     private static final int MOST_SHARDS_FACTOR = 2;
 
-    public record Move(String shard, String from, NodeStatus to) {}
+    /** So many shards may be changing hands at once, or this share of them if that is more. */
+    private static final int MOVES_AT_ONCE = 8;
 
-    /** A split that is {@code forLoad} is worthwhile only if the load would divide. */
-    public record Split(String shard, String owner, boolean forLoad) {}
+    private static final double SHARE_MOVING_AT_ONCE = 0.02;
 
-    /** What a node carries, or a shard adds: a share of the hash space, and a load. */
-    private record Burden(double space, double load) {
-        Burden plus(Burden other, double times) {
-            return new Burden(space + times * other.space, load + times * other.load);
+    /** A node that may have shards, with those that it is to have. */
+    private final class Seat {
+        final NodeStatus node;
+        final List<ShardStatus> shards = new ArrayList<>();
+
+        /** Whether it may be given more. */
+        final boolean open;
+
+        double space;
+        double load;
+
+        /** It is giving or taking a shard, which a node does one at a time unless another must be emptied. */
+        boolean busy;
+
+        Seat(NodeStatus node, boolean open) {
+            this.node = node;
+            this.open = open;
+        }
+
+        void add(ShardStatus shard) {
+            shards.add(shard);
+            space += spaceOf(shard);
+            load += (double) shard.load();
+        }
+
+        double level() {
+            return levelAt(space, load);
+        }
+
+        double levelWith(ShardStatus shard, double times) {
+            return levelAt(space + times * spaceOf(shard), load + times * (double) shard.load());
+        }
+
+        double pricedLevelWith(ShardStatus shard) {
+            return levelAt(space + PRICE * spaceOf(shard), (load + PRICE * (double) shard.load()) * noise);
+        }
+
+        double levelAt(double someSpace, double someLoad) {
+            return FAIR_SHARE * someSpace * allCapacity / capacityOf(node) + excessOf(someLoad, capacityOf(node));
+        }
+
+        double excess() {
+            return excessOf(load, capacityOf(node));
+        }
+
+        /**
+         * How much wider the band is for this node. In a busy cluster half of the nodes are above the mean whatever is done,
+         * and load is too lumpy to even out finely. One that is past its capacity by more than noise gets no slack.
+         */
+        double slack() {
+            return excess() < NOISE_IN_MOTION
+                    ? Math.min(1, excessOf(allLoad, allCapacity)) * (atRest ? SLACK_AT_REST : 1)
+                    : 0;
         }
     }
 
-    private record Seat(NodeStatus node, Burden burden, double level) {}
+    /** Of two that differ only by rounding, the one with fewer logs to write takes first. */
+    private static final Comparator<Seat> LOWEST_FIRST = Comparator.<Seat>comparingLong(
+                    seat -> Math.round(seat.level() * 1e6))
+            .thenComparingInt(seat -> seat.shards.size());
 
-    private final List<NodeStatus> able;
+    private final Survey survey;
+    private final List<String> shards;
     private final int roots;
+    private final boolean atRest;
     private final double noise;
     private final double allCapacity;
-    private final double slack;
-    private final double hotLoad;
-    private final boolean atRest;
-
-    /** A node that is steady then has probably only caught up for a moment. */
+    private final double allLoad;
     private final boolean mostAreFull;
+    private final Map<String, Seat> seats = new LinkedHashMap<>();
+    private final Map<String, NodeStatus> moves = new LinkedHashMap<>();
+    private final Set<String> splits = new HashSet<>();
+    private int movesLeft;
 
     /**
-     * Places shards among these nodes.
+     * Works out the placement.
      *
-     * @param live every live node, in order of address
      * @param atRest lately no shard has changed hands, and the load has not risen
+     * @param recovering most nodes were lately behind
      */
-    public Placement(List<NodeStatus> live, int roots, boolean atRest) {
-        this.noise = atRest ? NOISE_AT_REST : NOISE_IN_MOTION;
-        this.able = live.stream().filter(Placement::isAble).toList();
-        this.roots = roots;
-        this.allCapacity = able.stream().mapToDouble(Placement::capacityOf).sum();
-        double allLoad = able.stream()
-                .flatMap(node -> node.shards().stream())
-                .mapToDouble(ShardStatus::load)
-                .sum();
-        this.slack = Math.min(1, excess(allLoad, Math.max(1, allCapacity))) * (atRest ? SLACK_AT_REST : 1);
-        this.hotLoad = HOT_LOAD * (atRest ? PRICE : 1);
+    public Placement(Survey last, ShardMap known, Settings settings, boolean atRest, boolean recovering) {
+        var outliers = new Outliers(last, new Timing(settings.failureTimeout()));
+        ClusterMap map = last.map();
+        this.survey = new Survey(
+                new ClusterMap(map.number(), map.placer(), map.shards(), outliers.aside(recovering)),
+                last.live(),
+                last.silent());
+        this.shards = known.shards().stream().map(ShardId::name).toList();
+        this.roots = known.roots();
         this.atRest = atRest;
-        this.mostAreFull = 2
-                        * able.stream()
-                                .filter(node -> !node.steady() && !node.failedLately())
+        this.noise = atRest ? NOISE_AT_REST : NOISE_IN_MOTION;
+        this.mostAreFull = outliers.areMost(outliers::isFull);
+        this.movesLeft = Math.max(MOVES_AT_ONCE, (int) (SHARE_MOVING_AT_ONCE * shards.size()));
+        List<Survey.Holder> holders =
+                shards.stream().map(survey::holderOf).filter(Objects::nonNull).toList();
+        this.allLoad = holders.stream()
+                .mapToDouble(holder -> (double) holder.shard().load())
+                .sum();
+        this.allCapacity =
+                survey.takers().stream().mapToDouble(Placement::capacityOf).sum();
+        survey.takers()
+                .forEach(node -> seats.put(node.address(), new Seat(node, node.steady() && !outliers.isFull(node))));
+
+        List<Survey.Holder> homeless =
+                holders.stream().filter(holder -> !seat(holder)).toList();
+        if (!seats.isEmpty()) {
+            evacuate(homeless);
+            if (holders.size() == shards.size() && homeless.isEmpty()) {
+                noteTakeovers();
+                level();
+                split(settings.shardsPerNode());
+            }
+        }
+    }
+
+    /** The shards that are to change hands, each with its next owner. */
+    public Map<String, NodeStatus> moves() {
+        return moves;
+    }
+
+    /** Whether every node may have shards, and none is about to move or split. */
+    public boolean isSettled() {
+        return moves.isEmpty()
+                && splits.isEmpty()
+                && seats.values().stream()
+                                .filter(seat -> seat.open && !seat.busy)
                                 .count()
-                > able.size();
+                        == survey.live().size();
+    }
+
+    /** A shard that nobody holds keeps its place, which tells its standby to take it. */
+    ClusterMap toMap(NodeStatus placer) {
+        var places = new ArrayList<ClusterMap.Assignment>();
+        var standbys = new HashMap<String, Map<String, String>>();
+        for (String shard : shards) {
+            Survey.Holder holder = survey.holderOf(shard);
+            if (holder == null) {
+                Optional.ofNullable(survey.placeOf(shard)).ifPresent(places::add);
+            } else {
+                places.add(new ClusterMap.Assignment(
+                        shard,
+                        moves.getOrDefault(shard, holder.node()).address(),
+                        standbys.computeIfAbsent(holder.node().address(), _ -> standbysFor(holder.node()))
+                                .get(shard),
+                        moves.containsKey(shard) ? holder.shard().epoch() : 0,
+                        splits.contains(shard)));
+            }
+        }
+        return new ClusterMap(
+                survey.map().number() + 1,
+                ClusterMap.Member.of(placer),
+                places,
+                survey.map().aside());
+    }
+
+    /** Counts the shard where it is, or where it is going. Gives false if its node may not keep it. */
+    private boolean seat(Survey.Holder holder) {
+        Seat from = seats.get(holder.node().address());
+        Optional<Seat> to = survey.destinationOf(holder)
+                .map(node -> seats.get(node.address()))
+                .filter(seat -> seat.open || from == null);
+        if (to.isPresent()) {
+            move(holder.shard(), from, to.get());
+        } else if (from != null) {
+            from.add(holder.shard());
+        }
+        return to.isPresent() || from != null;
+    }
+
+    private void move(ShardStatus shard, @Nullable Seat from, Seat to) {
+        moves.put(shard.id(), to.node);
+        movesLeft--;
+        to.add(shard);
+        to.busy = true;
+        if (from != null) {
+            from.busy = true;
+        }
     }
 
     /**
-     * How much wider the band is for this node. In a busy cluster half of the nodes are above the mean whatever is done,
-     * and load is too lumpy to even out finely, so they would split and move shards without end.
+     * A slow node's shards go all at once to their standbys, which have read their logs, unless others have much more room. A node
+     * that stops has time to pack, so its shards go where there is most room, and it cannot wait for other moves.
      */
-    private double slackOf(Seat giver) {
-        return excess(giver.node(), giver.burden()) < OVERLOADED ? slack : 0;
-    }
-
-    static boolean isAble(NodeStatus node) {
-        return node.storeReachable() && !node.draining();
-    }
-
-    /** The nodes that can take shards, in order of address. */
-    public List<NodeStatus> able() {
-        return able;
-    }
-
-    /** At most one move for each node: the highest gives to the lowest that is steady, the next to the next, and so on. */
-    public List<Move> moves() {
-        List<Seat> seats = lowestFirst(able);
-        Deque<Seat> takers = new ArrayDeque<>(
-                seats.stream().filter(seat -> seat.node().steady()).toList());
-        var moves = new ArrayList<Move>();
-        for (Seat giver : seats.reversed()) {
-            Seat taker = takers.peekFirst();
-            if (taker == null || giver.level() - taker.level() <= BAND) {
-                break;
+    private void evacuate(List<Survey.Holder> homeless) {
+        List<Seat> open = seats.values().stream().filter(seat -> seat.open).toList();
+        Collection<Seat> takers =
+                Survey.suffice(open.stream().map(seat -> seat.node).toList(), seats.size(), allLoad)
+                        ? open
+                        : seats.values();
+        var emptied = new HashSet<String>();
+        for (Survey.Holder holder : homeless.stream()
+                .filter(holder -> holder.shard().serving() && holder.node().storeReachable())
+                .sorted(Comparator.<Survey.Holder, String>comparing(
+                                holder -> holder.node().address())
+                        .thenComparingLong(holder -> -holder.shard().load()))
+                .toList()) {
+            boolean stops = holder.node().draining();
+            if (stops || movesLeft > 0 || emptied.contains(holder.node().address())) {
+                emptied.add(holder.node().address());
+                Seat lowest =
+                        Collections.min(takers, Comparator.comparingDouble(seat -> seat.levelWith(holder.shard(), 1)));
+                move(
+                        holder.shard(),
+                        null,
+                        survey.standbyOf(holder)
+                                .map(seats::get)
+                                .filter(standby -> takers.contains(standby)
+                                        && standby.level() - lowest.level() <= (stops ? 0 : BAND))
+                                .orElse(lowest));
             }
-            // One that lacks its share of the hash space, as after a long absence, is no matter of lumpy load.
+        }
+    }
+
+    /** A node that tells of a shard which another has claimed since is dead or behind with the news, and is left alone too. */
+    private void noteTakeovers() {
+        for (Seat seat : seats.values()) {
+            for (ShardStatus shard : seat.node.shards()) {
+                boolean taking = !shard.serving() && shard.problem() == null;
+                boolean counted = seat.shards.contains(shard);
+                seat.busy |= taking || (shard.serving() && !counted);
+                movesLeft -= taking && counted ? 1 : 0;
+            }
+        }
+    }
+
+    /** The highest node gives to the lowest that is open, the next to the next, and so on. */
+    private void level() {
+        List<Seat> all = seats.values().stream().sorted(LOWEST_FIRST).toList();
+        Deque<Seat> takers =
+                new ArrayDeque<>(all.stream().filter(seat -> seat.open).toList());
+        for (Seat giver : all.reversed()) {
+            Seat taker = takers.peekFirst();
+            if (taker == null || movesLeft <= 0 || giver.level() - taker.level() <= BAND) {
+                return;
+            }
+            // One that lacks its share of the hash space, as a new node does, is no matter of lumpy load.
             boolean lacksItsShare = taker.level() < FAIR_SHARE - BAND;
             // While the load is rising, it still measures less than it is.
-            boolean hasRoom = atRest && excess(taker.node(), taker.burden()) < 1;
-            if (mostAreFull && !hasRoom && !lacksItsShare) {
-                break;
+            if (mostAreFull && !lacksItsShare && !(atRest && taker.excess() < 1)) {
+                return;
             }
-            if (!lacksItsShare && giver.level() - taker.level() <= BAND + slackOf(giver)) {
-                continue;
+            if (lacksItsShare || giver.level() - taker.level() > BAND + giver.slack()) {
+                bestShard(giver, taker).ifPresent(shard -> {
+                    // A pair that must wait stays a pair, or a worse move would be made now and undone later.
+                    takers.removeFirst();
+                    if (!giver.busy && !taker.busy) {
+                        move(shard, giver, taker);
+                    }
+                });
             }
-            bestShard(giver, taker)
-                    .ifPresent(shard -> moves.add(new Move(
-                            shard.id(),
-                            giver.node().address(),
-                            takers.removeFirst().node())));
         }
-        return moves;
     }
 
     private Optional<ShardStatus> bestShard(Seat giver, Seat taker) {
-        return giver.node().shards().stream()
-                .filter(shard -> shard.serving() && pricedLevel(taker, shard) < giver.level())
+        return giver.shards.stream()
+                .filter(shard -> shard.serving() && taker.pricedLevelWith(shard) < giver.level())
                 .min(Comparator.comparingDouble(
-                        shard -> Math.max(levelWith(giver, shard, -1), levelWith(taker, shard, 1))));
-    }
-
-    /** Where a draining node's shards go: the heaviest first, each to the target that it leaves lowest. */
-    public List<Move> evacuate(NodeStatus leaver, List<NodeStatus> takers) {
-        var seats = new ArrayList<>(lowestFirst(Takers.among(takers, leaver.shards())));
-        var moves = new ArrayList<Move>();
-        for (ShardStatus shard : leaver.shards().stream()
-                .sorted(Comparator.comparingLong(ShardStatus::load).reversed())
-                .toList()) {
-            Seat lowest = Collections.min(seats, Comparator.comparingDouble(seat -> levelWith(seat, shard, 1)));
-            seats.set(seats.indexOf(lowest), seat(lowest.node(), lowest.burden().plus(burdenOf(shard), 1)));
-            moves.add(new Move(shard.id(), leaver.address(), lowest.node()));
-        }
-        return moves;
+                        shard -> Math.max(giver.levelWith(shard, -1), taker.levelWith(shard, 1))));
     }
 
     /** The widest shards while there are too few for the nodes, and otherwise those too heavy or wide to place. */
-    public List<Split> splits(int shardsPerNode) {
-        int shards = able.stream().mapToInt(node -> node.shards().size()).sum();
-        long missing = able.stream().filter(NodeStatus::steady).count() * shardsPerNode - shards;
+    private void split(int shardsPerNode) {
+        long open = seats.values().stream().filter(seat -> seat.open).count();
+        long missing = open * shardsPerNode - shards.size();
+        if (seats.values().stream()
+                .flatMap(seat -> seat.shards.stream())
+                .anyMatch(shard -> !shard.serving() && shard.problem() != null)) {
+            return;
+        }
         if (missing > 0) {
-            return able.stream()
-                    .flatMap(node -> node.shards().stream().map(shard -> new Split(shard.id(), node.address(), false)))
-                    .sorted(Comparator.<Split>comparingInt(
-                                    split -> split.shard().length())
-                            .thenComparing(Split::shard))
-                    .limit(Math.min(missing, 1 + shards / 4))
-                    .toList();
-        }
-        if (mostAreFull || shards >= MOST_SHARDS_FACTOR * shardsPerNode * able.size()) {
-            return List.of();
-        }
-        List<Seat> seats = lowestFirst(able);
-        double mean = seats.stream().mapToDouble(Seat::level).average().orElse(0);
-        // A node may be full because of one shard that no other has room for, and only a split can help it.
-        boolean mostCope = 2 * able.stream().filter(NodeStatus::steady).count() > able.size();
-        boolean calm = seats.stream().allMatch(seat -> seat.node().steady() && excess(seat.node(), seat.burden()) == 0);
-        var splits = new ArrayList<Split>();
-        for (Seat seat : seats) {
-            boolean stuck = seat(
-                                            seat.node(),
-                                            new Burden(
-                                                    seat.burden().space(),
-                                                    seat.burden().load() / noise))
-                                    .level()
-                            > mean + slackOf(seat) / 2
-                    && excess(seat.node(), seat.burden()) > BAND
-                    && bestShard(seat, seats.getFirst()).isEmpty();
-            double tooHeavy = stuck ? Math.min(HOT_LOAD, seat.burden().load() / 4) : hotLoad;
-            seat.node().shards().stream()
-                    .filter(shard -> (seat.node().steady() || mostCope) && shard.load() > tooHeavy)
-                    .forEach(shard ->
-                            splits.add(new Split(shard.id(), seat.node().address(), true)));
-            if (calm && seat.level() > mean + BAND / 2) {
-                tooWide(seat, seats.getFirst())
-                        .ifPresent(shard ->
-                                splits.add(new Split(shard.id(), seat.node().address(), false)));
+            shards.stream()
+                    .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+                    .limit(Math.min(missing, 1 + shards.size() / 4))
+                    .filter(shard -> !moves.containsKey(shard))
+                    .forEach(splits::add);
+        } else if (!mostAreFull && shards.size() < MOST_SHARDS_FACTOR * shardsPerNode * seats.size()) {
+            Seat lowest = Collections.min(seats.values(), LOWEST_FIRST);
+            double mean =
+                    seats.values().stream().mapToDouble(Seat::level).average().orElseThrow();
+            boolean calm = seats.values().stream().allMatch(seat -> seat.open && !seat.busy && seat.excess() == 0);
+            for (Seat seat : seats.values()) {
+                // A node may be full because of one shard that no other has room for, and only a split can help it.
+                if (!seat.busy && (seat.open || 2 * open > seats.size())) {
+                    splitHeavy(seat, lowest, mean);
+                }
+                if (calm && seat.level() > mean + BAND / 2) {
+                    splitWide(seat, lowest);
+                }
             }
         }
-        return splits;
+    }
+
+    private void splitHeavy(Seat seat, Seat lowest, double mean) {
+        boolean stuck = seat.levelAt(seat.space, seat.load / noise) > mean + seat.slack() / 2
+                && seat.excess() > BAND
+                && bestShard(seat, lowest).isEmpty();
+        double tooHeavy = stuck ? Math.min(HOT_LOAD, seat.load / 4) : HOT_LOAD * (atRest ? PRICE : 1);
+        NodeReport report = seat.node.report();
+        seat.shards.stream()
+                .filter(shard -> shard.load() > tooHeavy
+                        && report != null
+                        && !report.indivisible().contains(shard.id()))
+                .findFirst()
+                .ifPresent(shard -> splits.add(shard.id()));
     }
 
     /**
      * Shards are halves of halves, so whole ones can leave a node a quarter over its share, and every burst then waits
-     * for that node. This is the shard to split, if none can move and half of one could.
+     * for that node. One is split if none can move and half of one could.
      */
-    private Optional<ShardStatus> tooWide(Seat giver, Seat taker) {
-        if (giver.level() - taker.level() <= BAND || bestShard(giver, taker).isPresent()) {
-            return Optional.empty();
+    private void splitWide(Seat giver, Seat taker) {
+        if (giver.level() - taker.level() > BAND && bestShard(giver, taker).isEmpty()) {
+            giver.shards.stream()
+                    .max(Comparator.comparingInt(shard -> shard.id().length()))
+                    .filter(shard -> taker.levelWith(shard, PRICE / 2) < giver.level())
+                    .ifPresent(shard -> splits.add(shard.id()));
         }
-        return giver.node().shards().stream()
-                .max(Comparator.comparingInt(shard -> shard.id().length()))
-                .filter(shard -> levelWith(taker, shard, PRICE / 2) < giver.level());
     }
 
-    private List<Seat> lowestFirst(List<NodeStatus> nodes) {
-        return nodes.stream()
-                .map(node -> seat(
-                        node,
-                        node.shards().stream().map(this::burdenOf).reduce(new Burden(0, 0), (a, b) -> a.plus(b, 1))))
-                // Of two that differ only by rounding, the one with fewer logs to write takes first.
-                .sorted(Comparator.<Seat>comparingLong(seat -> Math.round(seat.level() * 1e6))
-                        .thenComparingInt(seat -> seat.node().shards().size()))
-                .toList();
+    /** Spreads a node's shards evenly over its neighbours. A standby is kept if it can be, since a new one must read the log. */
+    private Map<String, String> standbysFor(NodeStatus node) {
+        List<String> near = survey.neighboursOf(node.address());
+        var standbys = new HashMap<String, String>();
+        if (near.isEmpty()) {
+            return standbys;
+        }
+        int count = node.shards().size();
+        int most = seats.containsKey(node.address()) ? Math.ceilDiv(count, near.size()) : count;
+        ToIntFunction<String> duties = standby -> Collections.frequency(standbys.values(), standby);
+        for (ShardStatus shard : node.shards()) {
+            Optional.ofNullable(survey.placeOf(shard.id()))
+                    .map(ClusterMap.Assignment::standby)
+                    .filter(standby -> near.contains(standby) && duties.applyAsInt(standby) < most)
+                    .ifPresent(standby -> standbys.put(shard.id(), standby));
+        }
+        // Buckets are dealt to shards in the order of their names, so that order could give a standby all its logs in
+        // one.
+        node.shards().stream()
+                .sorted(Comparator.comparingInt(
+                        shard -> HashSpace.mix(shard.id().hashCode())))
+                .forEach(shard ->
+                        standbys.putIfAbsent(shard.id(), Collections.min(near, Comparator.comparingInt(duties))));
+        return standbys;
     }
 
-    private Seat seat(NodeStatus node, Burden burden) {
-        return new Seat(
-                node, burden, FAIR_SHARE * burden.space() * allCapacity / capacityOf(node) + excess(node, burden));
-    }
-
-    private double pricedLevel(Seat taker, ShardStatus shard) {
-        Burden after = taker.burden().plus(burdenOf(shard), PRICE);
-        return seat(taker.node(), new Burden(after.space(), after.load() * noise))
-                .level();
-    }
-
-    private double levelWith(Seat seat, ShardStatus shard, double times) {
-        return seat(seat.node(), seat.burden().plus(burdenOf(shard), times)).level();
+    private double spaceOf(ShardStatus shard) {
+        return ShardId.shareOf(shard.id(), roots);
     }
 
     /** 0 up to the free load, and 1 at capacity. */
-    private static double excess(NodeStatus node, Burden burden) {
-        return excess(burden.load(), capacityOf(node));
-    }
-
-    private static double excess(double load, double capacity) {
+    private static double excessOf(double load, double capacity) {
         return Math.max(0, load / capacity - FREE_LOAD) / (1 - FREE_LOAD);
     }
 
-    private Burden burdenOf(ShardStatus shard) {
-        return new Burden(ShardId.shareOf(shard.id(), roots), (double) shard.load());
+    /** The load that would keep a node with so many cores busy. */
+    public static long capacityFor(int cores) {
+        return LOAD_PER_CORE * Math.min(cores, MOST_USEFUL_CORES);
     }
 
     static double capacityOf(NodeStatus node) {
-        return (double) Math.max(1, Objects.requireNonNullElse(node.capacity(), Standing.LOAD_PER_CORE));
+        return (double) Math.max(1, Objects.requireNonNullElse(node.capacity(), LOAD_PER_CORE));
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.core.control;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.UploadKey;
 import io.tidewater.store.ObjectStore;
@@ -29,8 +30,16 @@ public final class Trials {
         this.loop = loop;
     }
 
+    /** Makes the request that a peer asks for, or that this node has asked of a peer. */
+    public CompletableFuture<?> run(Call<Reply.Done> trial) {
+        return trial instanceof Call.ProbeBucket probe
+                ? store.probe(probe.bucket())
+                // A caller that gives up must not cancel the cleaning.
+                : imitate((Call.TryRequest) trial).copy();
+    }
+
     /** Reads a byte of the object, lists the folder, or writes as many zeros, once, and takes them away again. */
-    public CompletableFuture<?> run(Call.TryRequest like) {
+    private CompletableFuture<?> imitate(Call.TryRequest like) {
         if (!like.writes()) {
             return like.key().endsWith("/") ? store.peekAfter(like.key(), "") : store.peek(like.key(), 0, 1);
         }

@@ -20,6 +20,7 @@ import java.util.function.IntFunction;
 public enum Envelope {
     CLUSTER('C'),
     HEARTBEAT('H'),
+    MAP('A'),
     LOG('L'),
     SNAPSHOT('S'),
     /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */

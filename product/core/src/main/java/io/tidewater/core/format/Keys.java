@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 public final class Keys {
     public static final String CLUSTER = "cluster";
     public static final String NODES = "nodes/";
+    public static final String MAPS = "placement/";
     /**
      * Copies of evidence, each under the number of its bucket. The name sorts before {@link #SHARDS}, so a copy that
      * stops half way has the marks that show it.
@@ -36,6 +37,14 @@ public final class Keys {
     private static final Pattern LOG_OBJECT = Pattern.compile("(?<folder>" + SHARDS + "\\d{3}[ab]*/log/)\\d+");
 
     private Keys() {}
+
+    public static String map(long number) {
+        return MAPS + padded(number, DIGITS);
+    }
+
+    public static boolean isMap(String key) {
+        return key.matches(MAPS + "\\d{" + DIGITS + "}");
+    }
 
     public static String heartbeat(String address) {
         return heartbeat(NODES, address);

@@ -141,6 +141,7 @@ public record SavedStatus(
                 shards.stream().map(SavedShard::restore).toList(),
                 pool.restore(),
                 stalled == null ? Stalled.NOTHING : stalled.restore(),
-                format);
+                format,
+                null);
     }
 }

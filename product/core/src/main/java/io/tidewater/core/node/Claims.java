@@ -79,6 +79,8 @@ final class Claims {
         void lost();
 
         long lastLoadOf(ShardId shard);
+
+        boolean isSetAside(NodeStatus node);
     }
 
     private interface Start {
@@ -191,21 +193,18 @@ final class Claims {
         take(id, takeover -> takeover.runFrom(standby.replay(id)));
     }
 
-    /** The same, and says on the loop when its log has been read, or could not be. */
-    void takeAndTell(ShardId id, Runnable whenRead) {
-        take(id, takeover -> {
-            CompletableFuture<Replay.Result<Manifest>> read = standby.replay(id);
-            loop.resume(read).whenComplete((_, _) -> whenRead.run());
-            return takeover.runFrom(read);
-        });
+    /** Stops at once, for a successor that is claiming the shard because this node is too slow to hand it over. */
+    void shed(Shard shard, NodeStatus successor) {
+        node.counters().increment(Counters.Count.SHEDS);
+        enter(shard.id(), new Leaving(shard, successor.address()));
+        shard.close("this node cannot keep up while others can");
     }
 
     /**
      * Writes the successor's claim. If that is stuck behind earlier writes, which may be the reason for the move, the
      * log is closed without it, and the successor claims the shard for itself.
      */
-    void handOver(Shard shard, NodeStatus successor, boolean forRelief) {
-        node.counters().add(Counters.Count.SHEDS, forRelief ? 1 : 0);
+    void handOver(Shard shard, NodeStatus successor) {
         enter(shard.id(), new Leaving(shard, successor.address()));
         shard.handOver(new LogRecord.Claim(successor.address(), successor.run()));
         loop.schedule(timeout, () -> shard.close("the store was too slow to take its successor's claim"));
@@ -227,7 +226,7 @@ final class Claims {
                 id,
                 mine,
                 servedEpochs.getOrDefault(id, 0L),
-                new ClaimPolicy(mine, id, membership, timeout));
+                (claim, waited) -> judge(id, claim, waited));
         replayMemory.begin(id);
         start.run(takeover).whenComplete((outcome, failure) -> {
             replayMemory.end(id);
@@ -242,6 +241,28 @@ final class Claims {
                 case Takeover.Yielded<Manifest> _ -> enter(id, null);
             }
         });
+    }
+
+    /** A takeover yields only to a live claimant that still wants the shard, and may keep it. */
+    private Takeover.Verdict judge(ShardId id, LogRecord.@Nullable Claim claim, Duration waited) {
+        if (claim == null
+                || claim.equals(UpgradeFences.NOBODYS)
+                || claim.address().equals(mine.address())
+                || membership.isDead(claim.address())) {
+            return Takeover.Verdict.DISPLACE;
+        }
+        NodeStatus claimant = membership.statusOf(claim.address());
+        if (claimant == null) {
+            return Takeover.Verdict.UNSURE;
+        }
+        if (!claimant.run().equals(claim.run()) || !claimant.storeReachable() || listener.isSetAside(claimant)) {
+            return Takeover.Verdict.DISPLACE;
+        }
+        if (claimant.shards().stream().anyMatch(held -> held.id().equals(id.name()))) {
+            return Takeover.Verdict.YIELD;
+        }
+        // The claim may be newer than the claimant's last status.
+        return waited.compareTo(timeout) > 0 ? Takeover.Verdict.DISPLACE : Takeover.Verdict.UNSURE;
     }
 
     private void refuse(ShardId id, TidewaterException cause) {

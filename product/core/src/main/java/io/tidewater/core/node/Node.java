@@ -241,7 +241,7 @@ public final class Node {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
             case Call.Relay relay -> peers.relay(relay, reply);
-            case Call.ProbeBucket probe -> report(env.store().probe(probe.bucket()), reply);
+            case Call.ProbeBucket probe -> report(trials.run(probe), reply);
             case Call.TryRequest like -> report(trials.run(like), reply);
             case Call.Introduce peer ->
                 membership

@@ -1,5 +1,6 @@
 package io.tidewater.core.node;
 
+import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
@@ -9,12 +10,16 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
-import io.tidewater.core.control.BucketWatch;
 import io.tidewater.core.control.Directory;
-import io.tidewater.core.control.Handicaps;
 import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
-import io.tidewater.core.control.Standing;
+import io.tidewater.core.control.Placement;
+import io.tidewater.core.control.Placer;
+import io.tidewater.core.control.Setbacks;
+import io.tidewater.core.control.StoreAccess;
+import io.tidewater.core.control.StoreWaits;
+import io.tidewater.core.control.Survey;
+import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -23,10 +28,11 @@ import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
-import java.time.Duration;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps one node's view of the cluster fresh, and gives each part that acts on it its turn. Runs on the loop. */
 final class NodeController implements Claims.Listener {
@@ -41,18 +47,20 @@ final class NodeController implements Claims.Listener {
     private final ShardMap map;
     private final Membership membership;
     private final LevelKeeper levels;
-    private final BucketWatch buckets;
-    private final Handicaps handicaps;
-    private final Standing standing;
+    private final StoreAccess storeAccess;
+    private final StoreWaits storeWaits;
+    private final Setbacks setbacks;
+    private final Placer placer;
     private final Directory directory;
     private final Claims claims;
     private final ShardRouter shardRouter;
-    private final Succession succession;
-    private final Balancer balancer;
+    private final Mover mover;
     private final ShutdownMarks shutdownMarks;
     private final long startedAtMillis;
     private final CompletableFuture<Void> drained = Futures.pending();
-    private ClusterView survey;
+    private List<NodeReport.PeerWait> peerWaits = List.of();
+    private NodeStatus self;
+    private Survey survey;
     private long beat;
     private long reviewDueNanos;
     private boolean draining;
@@ -76,30 +84,24 @@ final class NodeController implements Claims.Listener {
         this.map = map;
         this.membership = membership;
         this.levels = levels;
-        this.buckets = new BucketWatch(node.env(), timing, membership, node.stalls());
-        this.handicaps = new Handicaps(node.env(), timing, membership);
-        this.standing = new Standing(loop, timing, node.env().cores());
+        this.storeAccess = new StoreAccess(node.env(), timing, membership, node.stalls());
+        this.storeWaits = new StoreWaits(node.env(), timing);
+        this.setbacks = new Setbacks(loop, timing);
+        this.placer = new Placer(node.env(), timing, node.stalls(), this::mapChanged);
         this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
         this.claims = new Claims(mine, node, pools, map, membership, peers, this);
         this.shardRouter = new ShardRouter(mine.address(), loop, timing, map, claims, this::routeOf);
-        this.succession = new Succession(
-                loop,
-                timing.failureTimeout(),
-                map,
-                membership,
-                directory,
-                claims,
-                node.env().store());
-        this.balancer = new Balancer(loop, timing, node.settings().shardsPerNode(), membership, directory, claims);
+        this.mover = new Mover(loop, timing, map, membership, directory, claims);
         this.shutdownMarks = new ShutdownMarks(membership.highWater());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
-        this.survey = ClusterView.of(status(), membership, map, directory);
+        this.self = status();
+        this.survey = new Survey(placer.map(), List.of(self), List.of());
     }
 
     void start(int restarts) {
-        standing.restarted(restarts);
-        succession.start();
+        setbacks.restarted(restarts);
+        mover.start();
         tick();
     }
 
@@ -125,21 +127,16 @@ final class NodeController implements Claims.Listener {
     }
 
     CompletableFuture<Void> recovered() {
-        return succession.recovered();
+        return mover.recovered();
     }
 
     /** A node that cannot admit its peers would name only itself, and a client would send it every scan for ever. */
     void answer(Call.GetRoutes call, CompletableFuture<Reply> reply) {
-        if (!reachesStore() && membership.handshake().cannotJudge()) {
+        if (!storeAccess.works() && membership.handshake().cannotJudge()) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "this node cannot read the store, so it does not know its peers");
         }
         directory.answer(call, reply);
-    }
-
-    private boolean reachesStore() {
-        return node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
-                && !buckets.lacksWhatAPeerReaches();
     }
 
     NodeStatus status() {
@@ -153,25 +150,61 @@ final class NodeController implements Claims.Listener {
                 mine.run(),
                 startedAtMillis,
                 ++beat,
-                standing.isSteady(),
-                standing.hasFailedLately(),
+                !setbacks.areRecent() && !membership.isLagging() && !isAside(),
+                setbacks.areRecent(),
                 membership.explainsSilence() || !recovered().isDone(),
                 draining || membership.isIsolated(),
-                reachesStore() && !handicaps.givesWay(),
-                standing.capacity(),
+                storeAccess.works(),
+                Placement.capacityFor(node.env().cores()),
                 shards,
                 pools.workers().status(failing),
                 node.stalls().found().after(membership.isolation()).after(membership.twin()),
-                node.env().level().newest());
+                node.env().level().newest(),
+                report());
+    }
+
+    private NodeReport report() {
+        List<Shard> served = claims.served();
+        return new NodeReport(
+                placer.map().number(),
+                served.stream().mapToLong(Shard::loadNow).sum(),
+                peerWaits,
+                storeWaits.figures(),
+                storeWaits.doubts(),
+                storeWaits.uploadMillis(),
+                served.stream()
+                        .filter(shard -> !shard.isDivisible() || !shard.id().canSplit())
+                        .map(shard -> shard.id().name())
+                        .toList());
+    }
+
+    private ClusterMap.Member member() {
+        return new ClusterMap.Member(mine.address(), mine.run());
+    }
+
+    private boolean isAside() {
+        return placer.map().aside().contains(member());
+    }
+
+    private boolean isPlacer() {
+        return member().equals(placer.map().placer());
     }
 
     Reply.Status clusterStatus() {
         resurvey();
         boolean settled = membership.isComplete()
                 && directory.allServed()
-                && survey.isSettled(node.settings().shardsPerNode());
+                && placementOf(survey).isSettled();
         return new Reply.Status(
-                survey.live(), survey.silent(), directory.routes().routes(), settled);
+                survey.live(),
+                survey.silent(),
+                directory.routes().routes(),
+                settled,
+                survey.placer().map(NodeStatus::address).orElse(null),
+                survey.live().stream()
+                        .filter(this::isSetAside)
+                        .map(NodeStatus::address)
+                        .toList());
     }
 
     void adopt(String shard) {
@@ -196,12 +229,24 @@ final class NodeController implements Claims.Listener {
 
     @Override
     public void lost() {
-        standing.lostClaim();
+        setbacks.lostClaim();
     }
 
     @Override
     public long lastLoadOf(ShardId shard) {
         return directory.lastLoadOf(shard);
+    }
+
+    @Override
+    public boolean isSetAside(NodeStatus other) {
+        return placer.map().setsAside(other);
+    }
+
+    /** Only the placer spreads the news at once, or each map would make every node ping every other. */
+    private void mapChanged() {
+        setbacks.follow(isAside());
+        announceDue |= isPlacer();
+        peersChanged();
     }
 
     private Route routeOf(ShardId shard) {
@@ -228,60 +273,55 @@ final class NodeController implements Claims.Listener {
         loop.schedule(timing.tick(), this::tick);
         membership.tick();
         levels.tick();
-        buckets.tick();
-        List<Shard> served = claims.served();
-        boolean wasRelieved = standing.isRelieved();
-        standing.observe(
-                membership.lateness().plus(delayOfMostLogs(served)),
-                served.stream().mapToLong(shard -> shard.loadNow()).sum(),
-                survey.othersCope()
-                        && Collections.max(node.env().store().silences()).compareTo(timing.storeTimeout()) < 0);
-        if (standing.isRelieved() && !wasRelieved) {
-            handicaps.wasRelieved();
-        }
-        doubtSlowLogs(served);
-        handicaps.tick(survey.self());
-        standing.rest(handicaps.doubtsLink(), survey.mostOthersAreSteady());
+        storeAccess.tick();
+        setbacks.follow(isAside());
+        measure();
         if (survey.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
             review();
         }
         claims.tick();
-        claims.standby().tick(survey.heirs(), directory, claims.served());
+        claims.standby().tick(survey, claims.served());
     }
 
-    /** Where others are pressed too, a slow log may only have met the load that they would meet. */
-    private void doubtSlowLogs(List<Shard> served) {
-        for (Shard shard : served) {
-            if (shard.waitingForStore().compareTo(timing.suspicion()) > 0 && survey.othersCope()) {
-                handicaps.logIsSlow(Keys.logOf(shard.id()));
-            }
+    private void measure() {
+        storeWaits.tick(
+                claims.served().stream()
+                        .collect(Collectors.groupingBy(
+                                shard -> node.env()
+                                        .store()
+                                        .buckets()
+                                        .numberOf(Keys.logOf(shard.id()))
+                                        .orElseThrow(),
+                                Collectors.mapping(Shard::waitingForStore, Collectors.toList()))),
+                membership.neighbours());
+        storeWaits.measureUploads(
+                isAside() || (isPlacer() && !placer.map().aside().isEmpty()));
+        peerWaits = membership.sampleWaits();
+        if (storeWaits.doubts()
+                || peerWaits.stream()
+                        .anyMatch(wait -> wait.lowMillis() > timing.tick().toMillis())) {
+            // In a large cluster their turn for a ping may be seconds away.
+            Placer.judgesIn(survey)
+                    .filter(judge -> !judge.equals(mine.address()))
+                    .forEach(membership::announceTo);
         }
-    }
-
-    /** One slow log says something about its shard, and most of them about the node. */
-    private static Duration delayOfMostLogs(List<Shard> served) {
-        return served.stream()
-                .map(shard -> shard.waitingForStore())
-                .sorted()
-                .skip(Math.max(0, served.size() - 1) / 2)
-                .findFirst()
-                .orElse(Duration.ZERO);
     }
 
     private void review() {
         reviewQueued = false;
         resurvey();
-        succession.closeSuperseded();
+        mover.closeSuperseded(survey);
         boolean unfinished = true;
         if (draining) {
-            if (balancer.evacuate(survey)) {
+            if (mover.evacuate(self, survey, this::placementOf)) {
                 drained.complete(null);
             }
-        } else if (membership.isIsolated() && !survey.placement().able().isEmpty()) {
-            succession.abandonAll("this node has long been cut from most of the cluster");
+        } else if (membership.isIsolated() && !survey.takers().isEmpty()) {
+            claims.served().forEach(shard -> shard.close("this node has long been cut from most of the cluster"));
         } else if (membership.isComplete()) {
-            succession.takeOrphans(survey);
-            unfinished = balancer.rebalance(survey, standing.isFull());
+            placer.review(self, survey, () -> placementOf(survey));
+            mover.takeOrphans(self, survey, storeWaits.isSlowEverywhere());
+            unfinished = mover.followMap(self, survey) || !directory.orphans().isEmpty() || isPlacer();
         }
         reviewDueNanos =
                 loop.nanoTime() + (unfinished ? 0 : timing.failureTimeout().toNanos());
@@ -291,11 +331,20 @@ final class NodeController implements Claims.Listener {
         }
     }
 
+    private Placement placementOf(Survey some) {
+        return new Placement(some, map, node.settings(), directory.isAtRest(), placer.isRecovering());
+    }
+
     private void resurvey() {
         surveyIsStale = false;
-        survey = ClusterView.of(status(), membership, map, directory);
-        directory.update(survey.live(), survey.heirs());
-        pools.workers()
-                .share(survey.live().indexOf(survey.self()), survey.live().size());
+        self = status();
+        survey = new Survey(
+                placer.map(),
+                Stream.concat(membership.livePeers().stream(), Stream.of(self))
+                        .sorted(Comparator.comparing(NodeStatus::address))
+                        .toList(),
+                membership.deadPeers());
+        directory.update(survey);
+        pools.workers().share(survey.live().indexOf(self), survey.live().size());
     }
 }

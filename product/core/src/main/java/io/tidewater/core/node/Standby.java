@@ -1,9 +1,8 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
-import io.tidewater.core.control.Directory;
-import io.tidewater.core.control.Heirs;
 import io.tidewater.core.control.Membership;
+import io.tidewater.core.control.Survey;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -106,7 +105,7 @@ final class Standby {
         this.calmAtNanos = nextPlanNanos;
     }
 
-    void tick(Heirs heirs, Directory directory, List<Shard> served) {
+    void tick(Survey survey, List<Shard> served) {
         long now = env.loop().nanoTime();
         if (busy.getAsBoolean()) {
             calmAtNanos = now + TIMEOUTS_OF_CALM * timeoutNanos;
@@ -118,7 +117,9 @@ final class Standby {
         if (enabled && now - nextPlanNanos >= 0) {
             nextPlanNanos = now + timeoutNanos;
             packsChanged = true;
-            heirs.inheritance(address, map).forEach((shard, owner) -> {
+            survey.wardsOf(address).forEach(ward -> {
+                ShardId shard = ShardId.parse(ward.shard().id(), map.roots());
+                String owner = ward.node().address();
                 Watch watch = watches.computeIfAbsent(shard, _ -> new Watch(owner, now));
                 watch.owner = owner;
                 watch.wantedNanos = now;
@@ -126,7 +127,7 @@ final class Standby {
             watches.values().removeIf(watch -> now - watch.wantedNanos > TIMEOUTS_OF_GRACE * timeoutNanos);
         }
         watches.forEach((shard, watch) -> {
-            Directory.Holder holder = directory.holderOf(shard);
+            Survey.Holder holder = survey.holderOf(shard.name());
             if (holder != null && holder.node().address().equals(watch.owner)) {
                 follow(shard, watch, holder.shard(), now);
             }

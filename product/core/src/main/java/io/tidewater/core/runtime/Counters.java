@@ -26,7 +26,7 @@ public final class Counters {
         DELETED_ORPHANS("Uploads deleted because they were never committed"),
         TAKEOVERS("Shards that this node began to serve"),
         HANDOVERS("Shards handed to another node"),
-        SHEDS("Shards handed over because this node's logs could not keep up"),
+        SHEDS("Shards handed over because this node was much slower than the others"),
         SPLITS("Shards split"),
         CLAIMS_LOST("Shards taken from this node");
 

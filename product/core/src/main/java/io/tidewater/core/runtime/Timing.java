@@ -9,6 +9,26 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.dividedBy(12);
     }
 
+    /** An answer that comes within this shows no trouble at all. */
+    public Duration prompt() {
+        return tick().dividedBy(5);
+    }
+
+    /** How long the node of this rank leaves a duty to the one whose turn it is, and to those before it. */
+    public Duration stepIn(int rank) {
+        return failureTimeout.multipliedBy(2L + rank);
+    }
+
+    /** How long nodes get to work off their backlogs after trouble that most of them shared. */
+    public Duration catchingUp() {
+        return failureTimeout.multipliedBy(50);
+    }
+
+    /** After every node has died, they come back within about this of each other. */
+    public Duration reassembly() {
+        return failureTimeout.multipliedBy(3);
+    }
+
     /** Between pings of a peer that is not watched. A node sends four of those a tick, however many peers it has. */
     public Duration farPingInterval(int peers) {
         return tick().multipliedBy(1 + peers / 4);
@@ -65,7 +85,7 @@ public record Timing(Duration failureTimeout) {
 
     /** How long pings may be lost outright before only a jam, and no shorter lag, is taken for the cause. */
     public Duration longSilence() {
-        return isolation().multipliedBy(4);
+        return isolation().multipliedBy(5);
     }
 
     /** When a dead node's heartbeat is deleted, and a restart no longer counts as flapping. */

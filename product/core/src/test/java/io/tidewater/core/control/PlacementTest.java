@@ -3,14 +3,18 @@ package io.tidewater.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.cluster.NodeReport;
+import io.tidewater.api.cluster.NodeReport.BucketWait;
+import io.tidewater.api.cluster.NodeReport.PeerWait;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.PoolStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
+import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Settings;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,14 +31,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The placement's rule, applied again and again to a model of a cluster. */
 class PlacementTest {
     private static final int ROOTS = 12;
-    private static final long CAPACITY = 4 * Standing.LOAD_PER_CORE;
+    private static final long CAPACITY = Placement.capacityFor(4);
 
     private final Map<String, List<ShardId>> owned = new TreeMap<>();
     private final Map<String, Long> capacities = new HashMap<>();
     private final Set<String> failedLately = new HashSet<>();
     private final Set<String> full = new HashSet<>();
     private final TreeMap<Long, Long> loadByPosition = new TreeMap<>();
-    private int queuedCheckpoints;
+    private final Set<String> draining = new HashSet<>();
+    private final Map<String, PeerWait> answers = new HashMap<>();
+    private final Map<String, List<BucketWait>> writes = new HashMap<>();
+    private final Map<String, Long> uploads = new HashMap<>();
+    private final Map<String, Long> epochs = new HashMap<>();
+    private final ShardMap known = new ShardMap(ROOTS);
+    private boolean recovering;
+    private ClusterMap map = ClusterMap.empty(0);
 
     PlacementTest() {
         owned.put("n0", new ArrayList<>(new ShardMap(ROOTS).shards()));
@@ -88,54 +99,53 @@ class PlacementTest {
     }
 
     @Test
-    void aFullNodeIsGivenNothingByAMoveADrainOrADeath() {
+    void aFullNodeIsGivenNothingByAMoveOrADrain() {
         assertGivenNothingOnceAmong(full);
     }
 
     @Test
     void aNodeThatFailedLatelyIsGivenNothingByAMoveADrainOrADeath() {
         assertGivenNothingOnceAmong(failedLately);
+
+        assertThat(heirsOf("n0")).hasSize(4).containsOnly("n2");
     }
 
     private void assertGivenNothingOnceAmong(Set<String> troubled) {
         growTo(3);
         troubled.add("n1");
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
-        NodeStatus leaver = statuses().getFirst();
-        List<NodeStatus> others = statuses().subList(1, 3);
+        assertThat(destinations()).doesNotContain("n1");
 
-        assertThat(new Placement(statuses(), ROOTS, false).moves())
-                .noneMatch(move -> move.to().address().equals("n1"));
-        assertThat(new Placement(others, ROOTS, false).evacuate(leaver, others))
-                .extracting(move -> move.to().address())
-                .hasSize(4)
-                .containsOnly("n2");
-        assertThat(new Heirs(others, List.of("n0")).of(leaver).values())
-                .hasSize(4)
-                .containsOnly("n2");
+        draining.add("n0");
+        assertThat(destinations()).hasSize(4).containsOnly("n2");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
-    void aFullNodeInheritsNothingWhileOthersAreAtEase(int nodes) {
+    void aNodeThatIsSetAsideInheritsNothing(int nodes) {
         growTo(nodes);
-        full.add("n1");
-        assertThat(heirsOfTheFirst()).hasSameSizeAs(owned.get("n0")).doesNotContain("n1");
+        answerIn(500, "n1");
+        write();
+
+        assertThat(heirsOf("n0")).hasSameSizeAs(owned.get("n0")).doesNotContain("n1");
     }
 
     @Test
     void twoSurvivorsThatBothServeShareADeadNodesShards() {
         growTo(3);
         failedLately.add("n1");
-        assertThat(heirsOfTheFirst()).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+
+        assertThat(heirsOf("n0")).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
     }
 
-    @Test
-    void inABurstAFullSurvivorOfTwoInheritsWhatItHasFollowed() {
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n0 n1 n2"})
+    void aFullStandbyInheritsWhatItHasFollowed(String nodes) {
         growTo(3);
-        full.add("n1");
-        queuedCheckpoints = 100;
-        assertThat(heirsOfTheFirst()).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+        full.addAll(List.of(nodes.split(" ")));
+        write();
+
+        assertThat(heirsOf("n0")).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
     }
 
     @Test
@@ -143,20 +153,22 @@ class PlacementTest {
         growTo(3);
         failedLately.add("n1");
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
-        new ShardMap(ROOTS).shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 10));
-        List<NodeStatus> others = statuses().subList(1, 3);
+        known.shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 10));
 
-        assertThat(heirsOfTheFirst()).contains("n1");
-        assertThat(new Placement(others, ROOTS, false).evacuate(statuses().getFirst(), others))
-                .extracting(move -> move.to().address())
-                .contains("n1");
+        assertThat(heirsOf("n0")).contains("n1");
+        draining.add("n0");
+        assertThat(destinations()).contains("n1");
     }
 
-    private Collection<String> heirsOfTheFirst() {
-        List<NodeStatus> all = statuses();
-        return new Heirs(all.subList(1, all.size()), List.of("n0"))
-                .of(all.getFirst())
-                .values();
+    /** Who takes each of the node's shards if it dies. */
+    private List<String> heirsOf(String dead) {
+        var rest = new Survey(
+                map,
+                statuses().stream().filter(node -> !node.address().equals(dead)).toList(),
+                List.of(dead));
+        return owned.get(dead).stream()
+                .map(shard -> rest.standbyOf(survey().holderOf(shard.name())).orElseThrow())
+                .toList();
     }
 
     @Test
@@ -164,9 +176,13 @@ class PlacementTest {
         growTo(3);
         full.add("n1");
         ShardId heavy = owned.get("n1").getFirst();
-        loadByPosition.put(heavy.start(), 2 * CAPACITY);
-        assertThat(new Placement(statuses(), ROOTS, true).splits(4))
-                .containsExactly(new Placement.Split(heavy.name(), "n1", true));
+        loadByPosition.put(heavy.start(), CAPACITY);
+        loadByPosition.put(heavy.end() - 1, CAPACITY);
+
+        settle(true);
+
+        assertThat(known.isSplit(heavy)).isTrue();
+        assertThat(known.shards()).hasSize(ROOTS + 1);
     }
 
     @Test
@@ -174,36 +190,167 @@ class PlacementTest {
         growTo(3);
         full.addAll(List.of("n0", "n1"));
         owned.get("n0").forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 3));
-        assertThat(new Placement(statuses(), ROOTS, false).moves()).isEmpty();
-        assertThat(new Placement(statuses(), ROOTS, true).moves()).hasSize(1);
 
-        loadByPosition.put(owned.get("n2").getFirst().start(), 2 * CAPACITY);
-        assertThat(new Placement(statuses(), ROOTS, true).splits(4)).isEmpty();
+        assertThat(placement(false).moves()).isEmpty();
+        assertThat(placement(true).moves()).hasSize(1);
+
+        loadByPosition.put(owned.get("n2").getFirst().start(), CAPACITY);
+        loadByPosition.put(owned.get("n2").getFirst().end() - 1, CAPACITY);
+        assertThat(settle(true)).isZero();
     }
 
     @Test
-    void shardsAreStillDealtWhenEveryNodeIsFull() {
-        growTo(3);
-        full.addAll(owned.keySet());
-        assertThat(new Heirs(statuses().subList(1, 3), List.of("n0"))
-                        .of(statuses().getFirst())
-                        .values())
-                .containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
-    }
-
-    @Test
-    void aDeadNodesShardsGoToDifferentNodesThatKnewItBeforehand() {
+    void aDeadNodesShardsGoToDifferentNodesThatKnewItBeforehandWithOrWithoutAMap() {
         growTo(30);
-        var map = new ShardMap(ROOTS);
-        var before = new Heirs(statuses(), List.of());
-        for (NodeStatus dead : statuses()) {
-            List<NodeStatus> rest =
-                    statuses().stream().filter(node -> !node.equals(dead)).toList();
-            Map<String, String> heirs = new Heirs(rest, List.of(dead.address())).of(dead);
-            assertThat(heirs.values()).hasSameSizeAs(dead.shards()).doesNotHaveDuplicates();
-            heirs.forEach((shard, heir) -> assertThat(before.inheritance(heir, map))
-                    .containsEntry(ShardId.parse(shard, ROOTS), dead.address()));
+        for (ClusterMap some : List.of(map, ClusterMap.empty(0))) {
+            map = some;
+            Survey before = survey();
+            owned.forEach((dead, shards) -> {
+                List<String> heirs = heirsOf(dead);
+                assertThat(heirs)
+                        .allMatch(
+                                heir -> Collections.frequency(heirs, heir) <= Math.ceilDiv(shards.size(), Ring.REACH));
+                for (int i = 0; i < shards.size(); i++) {
+                    assertThat(before.wardsOf(heirs.get(i)))
+                            .contains(before.holderOf(shards.get(i).name()));
+                }
+            });
         }
+    }
+
+    @Test
+    void anOutlierIsEmptiedInOneStepOntoItsStandbys() {
+        growTo(12);
+        List<String> standbys = heirsOf("n7");
+        answerIn(300, "n7");
+
+        assertThat(destinations()).containsExactlyInAnyOrderElementsOf(standbys);
+    }
+
+    @Test
+    void whenMostNodesAreSlowNothingMoves() {
+        growTo(5);
+        answerIn(1_000, "n0", "n1", "n2");
+        answerIn(10_000, "n3");
+
+        assertThat(settle(false)).isZero();
+    }
+
+    @Test
+    void theFirstNodeToShowWhatAllSufferIsNoOutlier() {
+        growTo(5);
+        owned.keySet().forEach(node -> answers.put(node, new PeerWait(node, 0, 200)));
+        answerIn(300, "n3");
+
+        assertThat(settle(false)).isZero();
+    }
+
+    @Test
+    void norIsTheLastToCatchUpAfterwards() {
+        growTo(5);
+        recovering = true;
+        answerIn(3_000, "n3");
+
+        assertThat(settle(false)).isZero();
+    }
+
+    @Test
+    void aNodeThatIsSlowWithTwiceItsShareIsLevelledAndNotEmptied() {
+        growTo(5);
+        owned.get("n3").addAll(owned.remove("n4"));
+        answerIn(300, "n3");
+
+        assertThat(destinations()).hasSize(1);
+    }
+
+    @Test
+    void aNodeThatIsSlowForItsLoadIsLevelledAndNotEmptied() {
+        growTo(5);
+        owned.get("n3").forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 3));
+        answerIn(1_000, "n3");
+
+        assertThat(destinations()).hasSize(1);
+    }
+
+    @Test
+    void aSlowLinkEmptiesItsNodeAndASlowBucketDoesNot() {
+        growTo(3);
+        writes.put("n0", List.of(new BucketWait(1, 4, 2_000, 3_000)));
+        for (String other : List.of("n1", "n2")) {
+            writes.put(other, List.of(new BucketWait(0, 4, 10, 30), new BucketWait(1, 0, 2_000, 2_000)));
+        }
+        assertThat(destinations()).isEmpty();
+
+        for (String other : List.of("n1", "n2")) {
+            writes.put(other, List.of(new BucketWait(0, 4, 10, 30), new BucketWait(1, 0, 30, 30)));
+        }
+        assertThat(destinations()).hasSize(4);
+    }
+
+    @Test
+    void movesUnderWayAreCappedAcrossTheCluster() {
+        growTo(100);
+        IntStream.range(100, 200).forEach(index -> owned.put("n" + index, new ArrayList<>()));
+        write();
+        write();
+        assertThat(destinations()).hasSize(8);
+
+        growTo(200);
+        IntStream.range(0, 60).forEach(index -> writes.put("n" + index, List.of(new BucketWait(0, 4, 2_000, 3_000))));
+        write();
+        write();
+        assertThat(map.aside()).hasSize(60);
+        assertThat(destinations()).hasSizeBetween(16, 24);
+    }
+
+    @Test
+    void aNodeStaysAsideUntilItHasRestedAndAnswersAndUploadsPromptly() {
+        growTo(3);
+        answerIn(500, "n1");
+        assertThat(settle(false)).isEqualTo(4);
+
+        answerIn(60, "n1");
+        assertThat(settle(false)).isZero();
+
+        answers.clear();
+        uploads.put("n1", 3_000L);
+        assertThat(settle(false)).isZero();
+
+        uploads.clear();
+        failedLately.add("n1");
+        assertThat(settle(false)).isZero();
+
+        failedLately.clear();
+        assertThat(settle(false)).isEqualTo(4);
+    }
+
+    @Test
+    void aNodeThatHasMendedRestsNoLongerOnceMostOthersAreBehind() {
+        growTo(3);
+        answerIn(500, "n1");
+        settle(false);
+        answers.clear();
+        failedLately.add("n1");
+
+        answerIn(1_000, "n0", "n2");
+        write();
+
+        assertThat(map.aside()).isEmpty();
+    }
+
+    @Test
+    void nodesThatFailOneAfterAnotherLeaveHalfWorking() {
+        growTo(4);
+        for (String node : List.of("n0", "n1", "n2")) {
+            answerIn(300, node);
+            settle(false);
+        }
+
+        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n0", "n1");
+    }
+
+    private void answerIn(long millis, String... nodes) {
+        List.of(nodes).forEach(node -> answers.put(node, new PeerWait(node, millis, millis)));
     }
 
     private void growTo(int nodes) {
@@ -211,23 +358,43 @@ class PlacementTest {
         settle(false);
     }
 
-    /** Gives the number of moves and splits that it took. */
+    private Survey survey() {
+        return new Survey(map, statuses(), List.of());
+    }
+
+    private Placement placement(boolean atRest) {
+        return new Placement(survey(), known, Settings.defaults(), atRest, recovering);
+    }
+
+    private List<String> destinations() {
+        return placement(false).moves().values().stream()
+                .map(NodeStatus::address)
+                .toList();
+    }
+
+    private void write() {
+        map = placement(false).toMap(statuses().getFirst());
+    }
+
+    /** Writes maps and obeys them until they stop changing. Gives the number of moves and splits that it took. */
     private int settle(boolean atRest) {
-        for (int changes = 0; changes < 10_000; ) {
-            var placement = new Placement(statuses(), ROOTS, atRest);
-            List<Placement.Move> moves = placement.moves();
-            List<Placement.Split> splits = moves.isEmpty()
-                    ? placement.splits(Settings.defaults().shardsPerNode()).stream()
-                            .filter(split -> !split.forLoad() || divides(split.shard()))
-                            .toList()
-                    : List.of();
-            if (moves.isEmpty() && splits.isEmpty()) {
+        int changes = 0;
+        for (int round = 0; round < 1_000; round++) {
+            Survey before = survey();
+            map = new Placement(before, known, Settings.defaults(), atRest, recovering)
+                    .toMap(before.live().getFirst());
+            if (map.saysTheSameAs(before.map()) && map.shards().stream().allMatch(place -> place.movesFrom() == 0)) {
                 return changes;
             }
-            changes += moves.size() + splits.size();
-            moves.forEach(move -> owned.get(move.to().address()).add(remove(move.from(), move.shard())));
-            splits.forEach(split -> owned.get(split.owner())
-                    .addAll(remove(split.owner(), split.shard()).children()));
+            for (ClusterMap.Assignment place : map.shards()) {
+                if (place.splits() || place.movesFrom() > 0) {
+                    changes++;
+                    ShardId shard = remove(before.holderOf(place.shard()).node().address(), place.shard());
+                    owned.get(place.owner()).addAll(place.splits() ? shard.children() : List.of(shard));
+                    epochs.put(place.shard(), place.movesFrom() + 1);
+                    owned.get(place.owner()).forEach(held -> known.learn(held.name()));
+                }
+            }
         }
         throw new AssertionError("the placement does not settle");
     }
@@ -246,9 +413,7 @@ class PlacementTest {
                         shard -> loadByPosition.put(shard.start(), CAPACITY * 96L / 100 / shards.size())));
         owned.put("returned", new ArrayList<>());
 
-        assertThat(new Placement(statuses(), ROOTS, true).moves())
-                .map(move -> move.to().address())
-                .contains("returned");
+        assertThat(placement(true).moves().values()).map(NodeStatus::address).contains("returned");
     }
 
     private boolean divides(String name) {
@@ -274,16 +439,16 @@ class PlacementTest {
                         "run",
                         0,
                         0,
-                        !full.contains(node.getKey()) && !failedLately.contains(node.getKey()),
+                        !failedLately.contains(node.getKey()),
                         failedLately.contains(node.getKey()),
                         false,
-                        false,
+                        draining.contains(node.getKey()),
                         true,
                         capacities.getOrDefault(node.getKey(), CAPACITY),
                         node.getValue().stream()
                                 .map(shard -> new ShardStatus(
                                         shard.name(),
-                                        1,
+                                        epochs.getOrDefault(shard.name(), 1L),
                                         true,
                                         0,
                                         0,
@@ -294,9 +459,28 @@ class PlacementTest {
                                         0,
                                         null))
                                 .toList(),
-                        new PoolStatus(1, 0, 0, queuedCheckpoints, 0, 0),
+                        new PoolStatus(1, 0, 0, 0, 0, 0),
                         NodeStatus.Stalled.NOTHING,
-                        2))
+                        2,
+                        reportOf(node.getKey())))
                 .toList();
+    }
+
+    /** A full node's logs are late by turns. */
+    private NodeReport reportOf(String node) {
+        List<ShardId> shards = owned.get(node);
+        return new NodeReport(
+                map.number(),
+                shards.stream().flatMapToLong(this::loadsIn).sum(),
+                answers.values().stream()
+                        .filter(wait -> !wait.address().equals(node))
+                        .toList(),
+                writes.getOrDefault(node, List.of(new BucketWait(0, 4, 10, full.contains(node) ? 1_000 : 30))),
+                false,
+                uploads.getOrDefault(node, 100L),
+                shards.stream()
+                        .map(ShardId::name)
+                        .filter(shard -> !divides(shard))
+                        .toList());
     }
 }

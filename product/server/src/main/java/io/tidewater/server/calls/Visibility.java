@@ -44,9 +44,11 @@ final class Visibility {
                         node.shards().stream().map(Visibility::hideProblem).toList(),
                         node.pool(),
                         new NodeStatus.Stalled(node.stalled().count(), List.of()),
-                        node.format()))
+                        node.format(),
+                        node.report()))
                 .toList();
-        return new Reply.Status(nodes, status.silent(), status.routes(), status.settled());
+        return new Reply.Status(
+                nodes, status.silent(), status.routes(), status.settled(), status.placer(), status.aside());
     }
 
     private static Reply.Tables merge(List<Reply.Tables> pages, int limit) {

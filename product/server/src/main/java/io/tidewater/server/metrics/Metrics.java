@@ -34,7 +34,7 @@ public final class Metrics {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Latencies latencies = new Latencies(registry);
     private final String address;
-    private volatile Reply.Status status = new Reply.Status(List.of(), List.of(), List.of(), false);
+    private volatile Reply.Status status = new Reply.Status(List.of(), List.of(), List.of(), false, null, List.of());
 
     public Metrics(String address) {
         this.address = address;
@@ -118,6 +118,11 @@ public final class Metrics {
                 "silent_nodes",
                 "Nodes that show no sign of life",
                 all -> all.silent().size());
+        gauge("placer", "1 on the node that decides where shards go", all -> address.equals(all.placer()) ? 1 : 0);
+        gauge(
+                "set_aside",
+                "1 while this node gets no shards because it was slow",
+                all -> all.aside().contains(address) ? 1 : 0);
         gauge("unserved_shards", "Shards that no node serves", Health::unservedShards);
         own(
                 "stalled",

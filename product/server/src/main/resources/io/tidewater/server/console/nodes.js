@@ -8,6 +8,7 @@ export function troubles(status) {
   return [
     ...(unserved ? [`${unserved} of ${status.routes.length} shards are not served`] : []),
     ...status.silent.map((address) => `${address} is silent`),
+    ...status.aside.map((address) => `${address} was slow, and gets no shards for now`),
     ...status.nodes.filter((node) => !node.store_reachable).map((node) => `${node.address} cannot reach the store`),
     ...shards.filter((shard) => shard.problem).map((shard) => `shard ${shard.id}: ${shard.problem}`),
     ...status.nodes.flatMap((node) => node.stalled.oldest).map((stall) => `${stall.what} has stalled: ${stall.cause}`),
@@ -17,7 +18,7 @@ export function troubles(status) {
 export function nodes(status) {
   const rows = status.nodes.toSorted((a, b) => a.address.localeCompare(b.address)).map(({ shards, pool, ...node }) => [
     node.address,
-    state(node),
+    state(node, status),
     count(sum(shards, "tablets")),
     count(sum(shards, "rows_per_second")),
     bytes(sum(shards, "unmerged_bytes")),
@@ -32,9 +33,11 @@ export function nodes(status) {
     [...rows, ...silent]);
 }
 
-function state(node) {
+function state(node, status) {
   if (!node.store_reachable) return element("span", { class: "bad" }, "no store");
-  return node.draining ? element("span", { class: "second" }, "draining") : element("span", { class: "good" }, "up");
+  if (node.draining) return element("span", { class: "second" }, "draining");
+  if (status.aside.includes(node.address)) return element("span", { class: "bad" }, "set aside");
+  return element("span", { class: "good" }, node.address === status.placer ? "up, placer" : "up");
 }
 
 function claim(shard) {

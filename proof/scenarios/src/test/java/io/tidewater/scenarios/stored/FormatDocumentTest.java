@@ -12,6 +12,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.Cbor;
 import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Identity;
 import io.tidewater.core.format.TrashFate;
@@ -61,6 +62,7 @@ class FormatDocumentTest {
                         Identity.class,
                         AddedBucket.class,
                         Heartbeat.class,
+                        ClusterMap.class,
                         LogObject.class,
                         MergeList.class,
                         FileList.class,

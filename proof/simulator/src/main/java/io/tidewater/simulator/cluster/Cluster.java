@@ -3,6 +3,9 @@ package io.tidewater.simulator.cluster;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.connection.Sessions;
+import io.tidewater.core.format.ClusterMap;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Auditors;
@@ -110,6 +113,18 @@ public final class Cluster {
         return Optional.ofNullable(auditors.history().manifestOf(table, tablet).claim())
                 .map(LogRecord.Claim::address)
                 .map(address -> machines.get(addresses().indexOf(address)));
+    }
+
+    /** The machine that the newest cluster map names. */
+    public Optional<Machine> placer() {
+        return Optional.ofNullable(store.objects().lowerEntry(Keys.MAPS + "~"))
+                .filter(object -> Keys.isMap(object.getKey()))
+                .map(object -> Envelope.MAP
+                        .read(object.getKey(), object.getValue(), ClusterMap.class)
+                        .placer())
+                .flatMap(placer -> machines.stream()
+                        .filter(machine -> machine.address().equals(placer.address()))
+                        .findFirst());
     }
 
     /** Bounds the unanswered calls of clients at each node that starts from now on. */

@@ -118,6 +118,7 @@ public final class Machine {
         var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));
         cluster.network().listen(process, sockets, port);
         process.hardware().ifPresent(_ -> launched.watchForLag(sockets));
+        cluster.network().handshakesOf(process).ifPresent(launched::watchForLag);
         launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
         process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {

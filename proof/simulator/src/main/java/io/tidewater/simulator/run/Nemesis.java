@@ -48,6 +48,7 @@ final class Nemesis implements SimulatedStore.Observer {
         STORE_OUTAGE,
         HOLD_ONE_KIND_OF_REQUEST,
         DELAY_CLAIMS,
+        TWO_PLACERS,
         CLOCK_JUMP,
         SLOW_THREADS,
         ADD_MACHINE,
@@ -108,7 +109,8 @@ final class Nemesis implements SimulatedStore.Observer {
 
     private void strikeLater() {
         later(dice.millis(meanGapMillis / 10, meanGapMillis * 4), () -> {
-            strike(dice.pick(faults), dice.pick(cluster.machines()));
+            Machine anyone = dice.pick(cluster.machines());
+            strike(dice.pick(faults), dice.chance(0.25) ? cluster.placer().orElse(anyone) : anyone);
             strikeLater();
         });
     }
@@ -177,6 +179,7 @@ final class Nemesis implements SimulatedStore.Observer {
             case STORE_OUTAGE -> everyone().forEach(host -> cutFromStore(host, length));
             case HOLD_ONE_KIND_OF_REQUEST -> hold(victim.host(), length);
             case DELAY_CLAIMS -> delayClaims(victim);
+            case TWO_PLACERS -> cluster.placer().ifPresent(placer -> estrange(placer, length));
             case CLOCK_JUMP ->
                 victim.setClockError(dice.millis(10, 7 * 86_400_000.0).multipliedBy(dice.between(-1, 1)));
             case SLOW_THREADS -> {
@@ -209,6 +212,17 @@ final class Nemesis implements SimulatedStore.Observer {
         }
         victim.pause();
         later(pause, victim::wake);
+    }
+
+    /** The others take the placer for dead and replace it, while it runs on. Its maps land late. */
+    private void estrange(Machine placer, Duration length) {
+        cluster.addresses().forEach(other -> cutBothWays(placer.address(), other, length));
+        var news = cluster.store()
+                .when(
+                        request -> request.sender().equals(placer.host())
+                                && (Keys.isHeartbeat(request.key()) || Keys.isMap(request.key())),
+                        Fate.HELD);
+        later(length, news::lift);
     }
 
     private boolean isClaim(StoreRequest request) {
@@ -257,7 +271,7 @@ final class Nemesis implements SimulatedStore.Observer {
 
     private void hold(Host sender, Duration length) {
         StoreRequest.Verb verb = dice.pick(Arrays.asList(StoreRequest.Verb.values()));
-        String prefix = dice.pick(List.of("", Keys.SHARDS, Keys.UPLOADS, Keys.NODES));
+        String prefix = dice.pick(List.of("", Keys.SHARDS, Keys.UPLOADS, Keys.NODES, Keys.MAPS));
         var rule = cluster.store()
                 .when(
                         request -> request.sender().equals(sender)

@@ -34,6 +34,11 @@ final class Door {
         this.signers = node.pool(hardware.cores(), Priority.NORMAL, () -> Duration.ZERO);
     }
 
+    /** Runs a task once the handshakes that are waiting now have had their turns. */
+    Executor behindHandshakes() {
+        return signers;
+    }
+
     void knock(Connection connection) {
         if (connection.isFromClient()) {
             unaccepted.add(connection);

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -92,6 +93,13 @@ public final class Network {
         Door door =
                 host.hardware().map(hardware -> new Door(world, host, hardware)).orElse(null);
         listeners.put(host.name(), new Listener(host, sockets, door, port));
+    }
+
+    /** The queue in which a listening host's new connections wait, if it has {@link Hardware}. */
+    public Optional<Executor> handshakesOf(Host host) {
+        return Optional.ofNullable(listeners.get(host.name()))
+                .map(Listener::door)
+                .map(Door::behindHandshakes);
     }
 
     /** The process has ended, so its machine resets its connections and refuses new ones. */

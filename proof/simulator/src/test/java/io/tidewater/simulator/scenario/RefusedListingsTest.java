@@ -1,6 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +7,6 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.StoreRequest;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -25,10 +23,10 @@ class RefusedListingsTest {
         long takeovers = story.count(Counters.Count.TAKEOVERS);
         story.pass(120);
 
-        assertThat(ownsATablet(bad)).isFalse();
+        assertThat(ownsAShard(bad)).isFalse();
         assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(takeovers);
         refusal.lift();
-        story.until(() -> ownsATablet(bad));
+        story.until(() -> ownsAShard(bad));
     }
 
     @Test
@@ -47,9 +45,8 @@ class RefusedListingsTest {
         return request.verb() == StoreRequest.Verb.LIST;
     }
 
-    private boolean ownsATablet(Machine machine) {
-        return IntStream.range(0, 3)
-                .anyMatch(tablet ->
-                        story.cluster.ownerOf(ORDERS, tablet).orElseThrow().equals(machine));
+    private boolean ownsAShard(Machine machine) {
+        return story.cluster.auditors().history().manifests().stream()
+                .anyMatch(manifest -> manifest.claim().address().equals(machine.address()));
     }
 }

@@ -30,6 +30,10 @@ class StrangersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStrangerAtADeadOwnersAddressIsNoMember(boolean onACopy) {
+        // A simulated client does not check whom it dials, so it must hear the news from its first node, which stays
+        // up.
+        story.freezeOwner().wake();
+        story.pass(5);
         story.write(5);
         Machine dead = story.owner();
         dead.kill();

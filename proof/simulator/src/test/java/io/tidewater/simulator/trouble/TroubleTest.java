@@ -70,19 +70,16 @@ class TroubleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K34: a slow node keeps its shards", withExceptions = MultipleFailuresError.class)
     void aNodeThatCrawlsIsRelieved() {
         assertRelieved(node -> node.crawl(Duration.ofMillis(15), Duration.ofMillis(85)));
     }
 
     @Test
-    @ExpectedToFail(value = "K34: a slow node keeps its shards", withExceptions = MultipleFailuresError.class)
     void aNodeThatStuttersIsRelieved() {
         assertRelieved(node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
     }
 
     @Test
-    @ExpectedToFail(value = "K34: a slow node keeps its shards", withExceptions = MultipleFailuresError.class)
     void aNodeWhoseLinkToTheStoreLosesPacketsIsRelieved() {
         assertRelieved(node -> node.host().storeLink().lose(0.3));
     }

@@ -1,0 +1,211 @@
+package io.tidewater.core.control;
+
+import io.tidewater.api.cluster.NodeReport;
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.core.format.ClusterMap;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.runtime.Timing;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes are much slower than their peers, as a pure function of their reports. A node's <em>low</em> wait is held against
+ * the <em>high</em> wait of the middle node. So trouble that comes by turns, or that most nodes share, singles nobody out.
+ */
+final class Outliers {
+
+    private static final int TIMES_SLOWER = 4;
+
+    /** Less than this share of its capacity explains no wait. */
+    private static final double SLIGHT_USE = 0.01;
+
+    private static final double MOST_SHARES = 1.4;
+
+    private record Wait(long low, long high) {}
+
+    private final ClusterMap map;
+    private final Timing timing;
+    private final List<NodeStatus> able;
+    private final List<NodeReport> reports;
+    private final Map<String, Wait> answers = new HashMap<>();
+    private final Map<Integer, Long> usualWrites;
+    private final Wait usualAnswer;
+    private final double usualUse;
+    private final double usualLastingUse;
+    private final double usualShare;
+
+    Outliers(Survey survey, Timing timing) {
+        this.map = survey.map();
+        this.timing = timing;
+        this.able = survey.live().stream().filter(Survey::isAble).toList();
+        this.reports =
+                able.stream().flatMap(node -> Stream.ofNullable(node.report())).toList();
+        Map<String, List<NodeReport.PeerWait>> seen = reports.stream()
+                .flatMap(report -> report.peers().stream())
+                .collect(Collectors.groupingBy(NodeReport.PeerWait::address));
+        for (NodeStatus node : able) {
+            List<NodeReport.PeerWait> waits = seen.getOrDefault(node.address(), List.of());
+            int watchers = Math.min(reports.size() - (node.report() == null ? 0 : 1), 2 * Ring.REACH);
+            answers.put(
+                    node.address(),
+                    new Wait(
+                            agreed(waits, watchers, NodeReport.PeerWait::lowMillis),
+                            agreed(waits, watchers, NodeReport.PeerWait::highMillis)));
+        }
+        // A node that has been emptied is quick for lack of work, and would make the others look slow.
+        List<NodeStatus> working =
+                able.stream().filter(node -> !map.setsAside(node)).toList();
+        usualAnswer = new Wait(
+                middle(working.stream().map(node -> answersOf(node).low()), 0L),
+                middle(working.stream().map(node -> answersOf(node).high()), 0L));
+        usualUse = middle(working.stream().map(Outliers::useOf), 0.0);
+        usualLastingUse = middle(working.stream().map(Outliers::lastingUseOf), 0.0);
+        usualShare = middle(working.stream().map(Outliers::shareOf), 0.0);
+        usualWrites = working.stream()
+                .flatMap(Outliers::writesOf)
+                .collect(Collectors.groupingBy(
+                        NodeReport.BucketWait::bucket,
+                        Collectors.collectingAndThen(
+                                Collectors.toList(),
+                                waits -> middle(waits.stream().map(NodeReport.BucketWait::highMillis), 0L))));
+    }
+
+    /** A slow watcher finds everybody slow, so a wait counts only if over two thirds of a node's watchers see it. */
+    private static long agreed(
+            List<NodeReport.PeerWait> waits, int watchers, ToLongFunction<NodeReport.PeerWait> figure) {
+        int index = waits.size() - 1 - 2 * watchers / 3;
+        return index < 0 ? 0 : waits.stream().mapToLong(figure).sorted().toArray()[index];
+    }
+
+    /**
+     * The nodes that should have no shards. They are about a third at most, so the rest carry one and a half shares.
+     *
+     * @param recovering most nodes were lately behind. The last to catch up would look like outliers, and their backlogs sink others
+     */
+    List<ClusterMap.Member> aside(boolean recovering) {
+        boolean mostAreSlow = recovering || areMost(node -> isBehind(node) || node.lagging());
+        // A burst passes sooner than a node could be brought back for it.
+        boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
+        return Stream.concat(
+                        able.stream().filter(node -> map.setsAside(node) && !hasMended(node, needed)),
+                        able.stream().filter(node -> !map.setsAside(node) && !mostAreSlow && isOutlier(node)))
+                .limit(Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3)))
+                .map(ClusterMap.Member::of)
+                .toList();
+    }
+
+    /** The figures by which a node is judged, for an operator. */
+    String describe(NodeStatus node) {
+        return "it answers in " + answersOf(node).low() + " ms, against " + usualAnswer.high()
+                + writesOf(node)
+                        .filter(wait -> wait.logs() > 0)
+                        .map(wait -> "; it writes to bucket number " + wait.bucket() + " in " + wait.lowMillis()
+                                + " ms, against " + usualWrites.getOrDefault(wait.bucket(), 0L))
+                        .collect(Collectors.joining());
+    }
+
+    /** Whether work queues there, whatever the cause. */
+    boolean isFull(NodeStatus node) {
+        long limit = timing.suspicion().toMillis();
+        return answersOf(node).high() > limit || inMostLogs(node, wait -> wait.highMillis() > limit);
+    }
+
+    /** The same, if it has gone on for most of the last seconds. */
+    boolean isBehind(NodeStatus node) {
+        long limit = timing.suspicion().toMillis();
+        return answersOf(node).low() > limit || inMostLogs(node, wait -> wait.lowMillis() > limit);
+    }
+
+    boolean areMost(Predicate<NodeStatus> test) {
+        return 2 * able.stream().filter(test).count() > able.size();
+    }
+
+    /** A node that is slow because it has more work than the rest is left to the levelling. Its shards would sink any other. */
+    private boolean isOutlier(NodeStatus node) {
+        boolean busier =
+                useOf(node) > Math.max(SLIGHT_USE, TIMES_SLOWER * usualUse) || shareOf(node) > MOST_SHARES * usualShare;
+        boolean answersLate =
+                !busier && standsOut(answersOf(node).low(), timing.prompt().multipliedBy(3), usualAnswer.high());
+        boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
+        // Its load of the moment dips after a split, and its lasting load is slow to rise, so either may show it.
+        boolean overloaded = Math.max(useOf(node), usualUse) > Placement.FREE_LOAD
+                && (useOf(node) > Placement.NOISE_IN_MOTION * usualUse
+                        || lastingUseOf(node) > Placement.NOISE_IN_MOTION * usualLastingUse);
+        return (answersLate || writesLate) && !overloaded;
+    }
+
+    /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
+    private boolean hasMended(NodeStatus node, boolean needed) {
+        long usualUpload =
+                middle(able.stream().filter(other -> !map.setsAside(other)).flatMap(Outliers::uploadOf), 0L);
+        NodeReport report = node.report();
+        return report != null
+                && report.map() >= map.number()
+                && !isOutlier(node)
+                && (needed || !node.failedLately())
+                && !standsOut(answersOf(node).high(), timing.prompt(), needed ? 0 : usualAnswer.low())
+                && uploadOf(node).anyMatch(millis -> !standsOut(millis, timing.suspicion(), usualUpload));
+    }
+
+    /** It is compared with others' waits for the same bucket, since a slow bucket is no reason to move a shard. */
+    private boolean standsOut(NodeReport.BucketWait wait) {
+        return standsOut(
+                wait.lowMillis(), timing.suspicion().dividedBy(2), usualWrites.getOrDefault(wait.bucket(), 0L));
+    }
+
+    private static boolean standsOut(long millis, Duration harmless, long usualMillis) {
+        return millis > Math.max(harmless.toMillis(), TIMES_SLOWER * usualMillis);
+    }
+
+    /** One slow log says something about its shard, and most of them about the node. */
+    private static boolean inMostLogs(NodeStatus node, Predicate<NodeReport.BucketWait> slow) {
+        return writesOf(node)
+                        .mapToInt(wait -> slow.test(wait) ? wait.logs() : -wait.logs())
+                        .sum()
+                > 0;
+    }
+
+    private Wait answersOf(NodeStatus node) {
+        return answers.getOrDefault(node.address(), new Wait(0, 0));
+    }
+
+    private static Stream<NodeReport.BucketWait> writesOf(NodeStatus node) {
+        return Stream.ofNullable(node.report()).flatMap(report -> report.buckets().stream());
+    }
+
+    private static Stream<Long> uploadOf(NodeStatus node) {
+        return Stream.ofNullable(node.report()).flatMap(report -> Stream.ofNullable(report.uploadMillis()));
+    }
+
+    private static double useOf(NodeStatus node) {
+        NodeReport report = node.report();
+        return report == null ? 0 : (double) report.load() / Placement.capacityOf(node);
+    }
+
+    private static double lastingUseOf(NodeStatus node) {
+        return (double) node.shards().stream()
+                        .mapToLong(NodeStatus.ShardStatus::load)
+                        .sum()
+                / Placement.capacityOf(node);
+    }
+
+    /** Its part of the hash space for its size, in units that serve only to compare nodes. */
+    private static double shareOf(NodeStatus node) {
+        return node.shards().stream()
+                        .mapToDouble(shard -> ShardId.shareOf(shard.id(), 1))
+                        .sum()
+                / Placement.capacityOf(node);
+    }
+
+    /** The median, or the lower of two. */
+    static <T extends Comparable<T>> T middle(Stream<T> values, T ifNone) {
+        List<T> sorted = values.sorted().toList();
+        return sorted.isEmpty() ? ifNone : sorted.get((sorted.size() - 1) / 2);
+    }
+}

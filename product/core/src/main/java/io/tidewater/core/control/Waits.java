@@ -1,0 +1,37 @@
+package io.tidewater.core.control;
+
+import java.util.Arrays;
+
+/** How long something has been keeping this node waiting, sampled once a tick. Runs on the loop. */
+final class Waits {
+
+    /** Five seconds by default. Three quarters of them must be bad before a node is judged, which outlasts a passing stall. */
+    private static final int TICKS = 50;
+
+    private final long[] millis = new long[TICKS];
+    private int next;
+    private long low;
+    private long high;
+
+    void sample(long nanos) {
+        long value = nanos / 1_000_000;
+        next = (next + 1) % TICKS;
+        if (millis[next] != value) {
+            millis[next] = value;
+            long[] sorted = millis.clone();
+            Arrays.sort(sorted);
+            low = sorted[TICKS / 4 - 1];
+            high = sorted[TICKS - TICKS / 4];
+        }
+    }
+
+    /** The lower quartile. */
+    long lowMillis() {
+        return low;
+    }
+
+    /** The upper quartile. */
+    long highMillis() {
+        return high;
+    }
+}

@@ -1,0 +1,177 @@
+package io.tidewater.core.node;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.control.Directory;
+import io.tidewater.core.control.Membership;
+import io.tidewater.core.control.Placement;
+import io.tidewater.core.control.Survey;
+import io.tidewater.core.format.ClusterMap;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.Shard;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does this node's part in moving shards: it takes those that have lost their owner, and hands over or splits those that the
+ * cluster map says. It chooses only the moment. Runs on the loop.
+ */
+final class Mover {
+
+    private final CompletableFuture<Void> recovered = Futures.pending();
+    private final Scheduler loop;
+    private final Timing timing;
+    private final ShardMap map;
+    private final Membership membership;
+    private final Directory directory;
+    private final Claims claims;
+    private List<String> formerShards = List.of();
+    private long unhurriedNanos;
+    private @Nullable Long leavingSinceNanos;
+
+    Mover(Scheduler loop, Timing timing, ShardMap map, Membership membership, Directory directory, Claims claims) {
+        this.loop = loop;
+        this.timing = timing;
+        this.map = map;
+        this.membership = membership;
+        this.directory = directory;
+        this.claims = claims;
+        this.unhurriedNanos = loop.nanoTime();
+    }
+
+    /**
+     * A node that died with shards takes those back, if nobody has, and leaves the others to their owners for a moment.
+     * Otherwise the first node up after a power cut would replay every shard, and then hand most of them on.
+     */
+    void start() {
+        formerShards = membership.formerShards();
+        formerShards.forEach(map::learn);
+        if (formerShards.isEmpty()) {
+            recovered.complete(null);
+        } else {
+            directory.awaitOwners(timing.reassembly());
+            loop.schedule(timing.recovery(), () -> recovered.complete(null));
+        }
+    }
+
+    CompletableFuture<Void> recovered() {
+        return recovered;
+    }
+
+    /** An owner that hears of a later claim need not wait for its next write to tell its clients. */
+    void closeSuperseded(Survey survey) {
+        for (Shard shard : claims.served()) {
+            Survey.Holder holder = survey.holderOf(shard.id().name());
+            if (map.isSplit(shard.id())) {
+                shard.close("another node has split it, or a loss has undone the split that made it");
+            } else if (holder != null && holder.shard().epoch() > shard.epoch()) {
+                shard.close(holder.node().address() + " has claimed it");
+            }
+        }
+    }
+
+    /**
+     * If the node whose turn it is does not act, the others step in one after another.
+     *
+     * @param storeIsSlow for this node too. It then leaves a live holder alone, since its reads would only slow the store further
+     */
+    void takeOrphans(NodeStatus self, Survey survey, boolean storeIsSlow) {
+        int rank = survey.takers().indexOf(self);
+        for (Directory.Orphan orphan : directory.orphans()) {
+            String shard = orphan.shard().name();
+            boolean myTurn = orphan.taker().equals(self.address())
+                    ? !orphan.overdue().isNegative()
+                    : rank >= 0 && orphan.overdue().compareTo(timing.stepIn(rank)) > 0;
+            if (formerShards.contains(shard) || (myTurn && (!storeIsSlow || survey.holderOf(shard) == null))) {
+                claims.take(orphan.shard());
+            }
+        }
+        formerShards = List.of();
+        if (claims.isQuiet()) {
+            recovered.complete(null);
+        }
+    }
+
+    /** Gives true if the map asks for something that must wait, and should be looked at again at the next tick. */
+    boolean followMap(NodeStatus self, Survey survey) {
+        relieveSlowNodes(self, survey);
+        if (self.pool().triggered() == 0) {
+            unhurriedNanos = loop.nanoTime();
+        }
+        // The rows that queued checkpoints need are cached here, but a node that always has some must not wait for
+        // ever.
+        boolean inBurst = self.pool().triggered() > 0
+                && loop.nanoTime() - unhurriedNanos < timing.discovery().toNanos();
+        boolean waiting = false;
+        for (Shard shard : claims.served()) {
+            Optional<NodeStatus> to = survey.destinationOf(new Survey.Holder(self, shard.status()));
+            ClusterMap.Assignment place = survey.placeOf(shard.id().name());
+            boolean splits = place != null
+                    && place.splits()
+                    && shard.id().canSplit()
+                    && survey.placer().isPresent();
+            waiting |= to.isPresent() || splits;
+            if (to.isPresent() && survey.map().setsAside(self)) {
+                claims.shed(shard, to.get());
+            } else if (to.isPresent() && !inBurst) {
+                handOver(shard, to.get(), shard.waitingForStore().compareTo(timing.suspicion()) > 0 || !self.steady());
+            } else if (splits && !inBurst && claims.isQuiet() && shard.shortenLog()) {
+                shard.split();
+            }
+        }
+        return waiting;
+    }
+
+    /** A slow node may be slow to read the map too, so its shards are claimed without waiting for it. */
+    private void relieveSlowNodes(NodeStatus self, Survey survey) {
+        survey.live().stream()
+                .filter(survey.map()::setsAside)
+                .flatMap(slow -> slow.shards().stream())
+                .flatMap(shard -> Stream.ofNullable(survey.holderOf(shard.id())))
+                .filter(holder ->
+                        survey.destinationOf(holder).filter(self::equals).isPresent())
+                .forEach(holder -> claims.take(ShardId.parse(holder.shard().id(), map.roots())));
+    }
+
+    /**
+     * Hands every shard over. It works out the placement itself, among the nodes that it reaches, so that it can stop without a
+     * placer. Gives true once no shard is left, or no node is left to take one.
+     */
+    boolean evacuate(NodeStatus self, Survey survey, Function<Survey, Placement> placement) {
+        var reached = new Survey(
+                survey.map(),
+                survey.live().stream()
+                        .filter(node -> node.equals(self) || membership.reaches(node.address()))
+                        .toList(),
+                survey.silent());
+        if (reached.takers().isEmpty()
+                || !self.storeReachable()
+                || (claims.isQuiet() && claims.served().isEmpty())) {
+            return true;
+        }
+        if (leavingSinceNanos == null) {
+            leavingSinceNanos = loop.nanoTime();
+        }
+        boolean overdue =
+                loop.nanoTime() - leavingSinceNanos > timing.isolation().toNanos();
+        placement
+                .apply(reached)
+                .moves()
+                .forEach((name, to) -> claims.served(name).ifPresent(shard -> handOver(shard, to, overdue)));
+        return false;
+    }
+
+    /** @param unpacked whether to go ahead though the successor will have a long log to read */
+    private void handOver(Shard shard, NodeStatus to, boolean unpacked) {
+        if ((unpacked || shard.shortenLog()) && membership.confirms(to.address())) {
+            claims.handOver(shard, to);
+        }
+    }
+}

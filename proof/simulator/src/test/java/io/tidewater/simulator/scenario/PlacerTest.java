@@ -1,0 +1,195 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever happens to the placer or its map stops at most the rebalancing. */
+class PlacerTest {
+    private static final int SHARDS = 12;
+
+    @AutoClose
+    private final Story story = new Story(Story.hasty().shards(SHARDS), 32);
+
+    @BeforeEach
+    void awaitTheMap() {
+        story.write(5);
+        story.pass(5);
+    }
+
+    @Test
+    void everyNodeNamesOnePlacerAndAClusterAtRestNeverTouchesTheMap() {
+        var requests = story.when(PlacerTest::concernsTheMap, Fate.SUCCEEDS);
+        story.write(5);
+        story.checkpoint();
+        story.pass(30);
+
+        assertThat(requests.hits()).isZero();
+        assertAgreed(story.cluster.machines());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "frozen", "stopped", "cut from its peers", "cut from the map's bucket"})
+    void aPlacerThatFailsIsReplacedAndANewNodeGetsItsShare(String how) {
+        Machine old = placer();
+        Machine fresh = story.cluster.addMachine();
+        switch (how) {
+            case "killed" -> old.kill();
+            case "frozen" -> old.pause();
+            case "stopped" -> old.stop();
+            case "cut from its peers" ->
+                story.peersOf(old).forEach(peer -> {
+                    story.cluster.network().cut(peer.address(), old.address());
+                    story.cluster.network().cut(old.address(), peer.address());
+                });
+            default ->
+                story.cluster
+                        .store()
+                        .cutBucket(0, SimulatedStore.Cut.EVERYTHING, List.of(old.address()), Fate.VANISHES);
+        }
+        story.pass(20);
+
+        assertThat(placer()).isNotEqualTo(old);
+        assertAgreed(story.peersOf(old));
+        assertThat(shardsOf(fresh)).isEqualTo(SHARDS / 3);
+    }
+
+    @Test
+    void aFrozenPlacersShardsAreTakenAsSoonAsAnyOthers() {
+        Machine old = placer();
+        old.pause();
+        story.world.runFor(Duration.ofMillis(1_600));
+
+        assertThat(shardsOf(old)).isZero();
+    }
+
+    @Test
+    void ofTwoPlacersTheOneWhoseMapLandsLateMovesNothing() {
+        Machine old = placer();
+        var late = story.hold(sentBy(old).and(PlacerTest::concernsTheMap));
+        story.cluster.addMachine();
+        story.untilHit(late);
+        story.estrange(old);
+        story.pass(15);
+        assertThat(statusAt(old).placer()).isEqualTo(old.address());
+        assertThat(placer()).isNotEqualTo(old);
+        assertAgreed(story.peersOf(old));
+        long takeovers = story.count(Counters.Count.TAKEOVERS);
+
+        late.lift();
+        story.pass(10);
+
+        assertAgreed(story.peersOf(old));
+        assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(takeovers);
+        story.cluster.heal();
+        story.pass(10);
+        assertAgreed(story.cluster.machines());
+    }
+
+    @Test
+    void aSlowPlacerThatCannotWriteTheMapIsSetAsideByItsNeighbour() {
+        Machine slow = placer();
+        List<Client.Writer> writers =
+                IntStream.range(0, 100).mapToObj(i -> story.open("job-" + i)).toList();
+        story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class).or(PlacerTest::concernsTheMap)));
+
+        var written =
+                Futures.all(writers.stream().map(writer -> writer.append(1)).toList());
+        story.pass(6);
+
+        assertThat(shardsOf(slow)).isZero();
+        assertThat(written).isCompleted();
+        assertThat(statusAt(placer()).aside()).containsExactly(slow.address());
+    }
+
+    @Test
+    void withoutTheMapNodesStartAndTakeTheShardsOfAnOwnerAndAStandbyThatBothDied() {
+        var outage = story.when(PlacerTest::concernsTheMap, Fate.FAILS);
+        Machine fresh = story.cluster.addMachine();
+        story.pass(10);
+        assertThat(shardsOf(fresh)).isZero();
+
+        story.peersOf(fresh).forEach(Machine::kill);
+        story.pass(2);
+        assertThat(shardsOf(fresh)).isEqualTo(SHARDS);
+        assertThat(story.rows()).isEqualTo(5);
+
+        story.peersOf(fresh).forEach(Machine::start);
+        story.pass(40);
+        assertThat(statusAt(fresh).nodes())
+                .flatMap(node -> node.stalled().oldest())
+                .anyMatch(stall -> stall.what().contains("cluster map"));
+        outage.lift();
+        story.pass(20);
+        assertThat(story.cluster.machines()).map(this::shardsOf).containsOnly(SHARDS / 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void mapsThatAreDeletedOrDamagedAreMadeAnew(boolean deleted) {
+        Machine old = placer();
+        for (String key : maps()) {
+            if (deleted) {
+                story.cluster.store().direct().delete(List.of(key));
+            } else {
+                story.cluster.store().direct().put(key, new byte[] {1, 2, 3});
+            }
+        }
+        story.cluster.machines().forEach(Machine::kill);
+        story.peersOf(old).forEach(Machine::start);
+        story.pass(10);
+        old.start();
+        story.pass(15);
+
+        assertAgreed(story.cluster.machines());
+        assertThat(story.cluster.machines()).map(this::shardsOf).containsOnly(SHARDS / 3L);
+        assertThat(maps()).hasSizeBetween(1, 4);
+    }
+
+    private List<String> maps() {
+        return story.cluster.store().objects().keySet().stream()
+                .filter(Keys::isMap)
+                .toList();
+    }
+
+    private void assertAgreed(List<Machine> machines) {
+        assertThat(machines).map(machine -> statusAt(machine).placer()).containsOnly(placer().address());
+    }
+
+    private Machine placer() {
+        return story.cluster.placer().orElseThrow();
+    }
+
+    private Reply.Status statusAt(Machine machine) {
+        return (Reply.Status) story.await(story.ask(machine, new Call.GetStatus()));
+    }
+
+    private long shardsOf(Machine machine) {
+        return story.cluster.auditors().history().manifests().stream()
+                .filter(manifest -> manifest.claim().address().equals(machine.address()))
+                .count();
+    }
+
+    private static boolean concernsTheMap(StoreRequest request) {
+        return request.key().startsWith(Keys.MAPS);
+    }
+}
