@@ -104,7 +104,7 @@ public final class TransactionCommand implements Group {
             name = "commit",
             header = "Store the rows of files, staged parts and a cursor together.",
             footer =
-                    "echo '{\"id\": 4}' | tidewater transaction commit web.clicks nightly - --format jsonl --cursor day-1 --handle \"$(tidewater transaction open web.clicks nightly | awk 'NR == 2 {print $1}')\"")
+                    "tidewater transaction commit web.clicks nightly --cursor day-1 --handle \"$(tidewater transaction open web.clicks nightly | awk 'NR == 2 {print $1}')\"")
     static final class Commit extends ClientAction {
         /** @param handle for the holder's next commit */
         private record Committed(String handle, long commits, long rows) {}

@@ -65,8 +65,10 @@ class FixtureContentsTest {
         timers.close();
     }
 
+    /** A release cannot have written the kinds that came after it. */
     @Test
-    void itsLogsHoldEveryKindOfRecord() {
+    void itsLogsHoldEveryKindOfRecord() throws IOException {
+        String released = Files.readString(FixtureTest.FIXTURES.resolve("released-fields.txt"));
         assertThat(records)
                 .map(record -> record.get(0).asText())
                 .containsAll(Arrays.stream(Wire.recordsIn(LogRecord.class))
@@ -75,6 +77,7 @@ class FixtureContentsTest {
                         // Only tables that share an id cause one, so it has a fixture of its own.
                         .filter(kind -> kind != LogRecord.Reinstall.class)
                         .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
+                        .filter(kind -> released.contains("log.records.*." + kind))
                         .toList());
         assertEachIsFilled(records, "obsolete", "schema", "details");
     }
