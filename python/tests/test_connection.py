@@ -27,7 +27,7 @@ class Node:
         self.frames: list[tuple[int, int, bytes]] = []
         self.health: list[tuple[str, Health]] = []
 
-    async def dial(self, address: str) -> "Node":
+    async def dial(self, address: str, accepted: object) -> "Node":
         self.dials += 1
         self.reader, self.outgoing = _wire.Reader(), asyncio.Queue[bytes]()
         routes = {"nodes": ["a"], "runs": ["a1"], "cluster": "ours"}
@@ -148,29 +148,13 @@ async def test_a_frozen_node_is_silent_and_then_dropped(node: Node) -> None:
         await node.append("job", 1)
 
     assert [health for _, health in node.health] == [Health.UP, Health.SILENT, Health.CLOSED]
-    assert round(now()) == 7
+    assert round(now()) == 6
 
 
 @on_a_fake_clock
-async def test_a_connection_that_crawls_is_replaced_by_one_with_more_time(node: Node) -> None:
-    lifetimes = []
-    for _ in range(3):
-        began, reply = now(), node.append("job", 1)
-        await node.keep_alive_until(reply, pings=False)
-        assert isinstance(reply.exception(), TidewaterError)
-        lifetimes.append(round(now() - began))
+async def test_a_connection_that_crawls_is_called_slow_and_kept(node: Node) -> None:
+    reply = node.append("job", 1)
+    await node.keep_alive_until(reply, pings=False)
 
-    assert lifetimes == [7, 12, 22]
-
-
-@on_a_fake_clock
-async def test_so_it_is_if_small_batches_got_through_ahead_of_the_large_one(node: Node) -> None:
-    lifetimes = []
-    for _ in range(3):
-        began, _small, large = now(), node.append("small", 1), node.append("large", 100)
-        asyncio.get_running_loop().call_later(3, node.say, Kind.APPENDED, 1, bytes(8))
-        await node.keep_alive_until(large, pings=False)
-        assert isinstance(large.exception(), TidewaterError)
-        lifetimes.append(round(now() - began))
-
-    assert lifetimes == [7, 12, 22]
+    assert not reply.done()
+    assert (node.dials, [health for _, health in node.health]) == (1, [Health.UP, Health.SLOW])

@@ -68,7 +68,7 @@ class Network:
         self.links.watcher = self
         self.nodes = {address: Node(address, "ours", {"a": "a1", "b": "b1"}) for address in "ab"}
 
-    async def dial(self, address: str) -> Node:
+    async def dial(self, address: str, accepted: object) -> Node:
         if not self.nodes[address].knows_token:
             raise TidewaterError(ErrorCode.UNAUTHENTICATED, "this node does not know the token")
         self.nodes[address].greet()

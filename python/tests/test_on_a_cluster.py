@@ -163,7 +163,7 @@ def test_a_checkpoint_of_tablets_on_every_node_needs_one_connection(
             stream.append([{"id": number}])
     dialled, dial = list[str](), Http.dial
 
-    async def counted(http: Http, address: str) -> WebSocket:
+    async def counted(http: Http, address: str, accepted: object) -> WebSocket:
         dialled.append(address)
         return await dial(http, address)
 

@@ -5,7 +5,12 @@ from collections import Counter
 from random import Random
 
 from ._errors import TidewaterError
-from ._protocol import Health, Message
+from ._protocol import Health, Message, address_of, name_of
+from ._timing import Ration
+
+# How many connections one load balancer is asked for, in search of a node that works.
+_NAMES_OF_A_DOOR = 3
+_TROUBLED = 6
 
 
 class RouteTable:
@@ -36,7 +41,7 @@ class RouteTable:
 
 
 class Nodes:
-    """The addresses that a client knows, and how each has behaved lately."""
+    """The addresses that a client knows, how each has behaved lately, and which it may dial."""
 
     def __init__(self, seeds: list[str], random: Random) -> None:
         self.seeds = seeds
@@ -44,30 +49,98 @@ class Nodes:
         self.gone: set[str] = set()
         self.connected: set[str] = set()
         self.silent: set[str] = set()
+        self.slow: set[str] = set()
+        # Those that have said hello, silent or not.
+        self.established: set[str] = set()
+        # Owners that are being dialled in the background, for which no call waits.
+        self.shortcuts: set[str] = set()
         self.ever_answered = False
         self.last_fault = ""
         self._random = random
         self._failures_in_a_row: Counter[str] = Counter()
         self._refusing: set[str] = set()
         self._favourite = ""
+        # Pays for each dial that is made while another connection is open.
+        self._dials = Ration(3, 20)
+        # The dials that are neither answered nor late, and whether each was paid for.
+        self._dialling: dict[str, bool] = {}
+        # The seeds at which a node of another name has answered: load balancers, or second names.
+        self._doors: set[str] = set()
+        self._reached_a_node = False
+        self._nodes_missed = 0
+
+    @property
+    def has_few_seeds(self) -> bool:
+        return 2 * len(self.seeds) <= len(self.live)
+
+    @property
+    def has_any_open(self) -> bool:
+        return bool(self.established or self._dialling or self.silent - self.shortcuts)
+
+    @property
+    def _is_behind_doors(self) -> bool:
+        return bool(self._doors) and not self._reached_a_node
+
+    @property
+    def exhausted(self) -> set[str]:
+        """The connections that cannot free a stuck call. Through a load balancer each has two names, so none is new."""
+        return self.established if self._is_behind_doors else self.slow
+
+    def greeted_by(self, name: str) -> None:
+        """The name that was dialled has said hello, and the live nodes have just been learned from it."""
+        address = address_of(name)
+        if address in self.seeds and address not in self.live and address not in self.gone:
+            self._doors.add(address)
+        else:
+            self._reached_a_node = True
+
+    def only_way_in(self) -> str | None:
+        """The best load balancer, as long as no node has been reached without one."""
+        return min(sorted(self._doors), key=self._risk) if self._is_behind_doors else None
+
+    def contacting(self, address: str) -> None:
+        """Something is sent to the address, which dials it unless it is open."""
+        if not self.is_open(address):
+            self._dialling[address] = self.has_any_open and self._dials.take()
 
     def changed(self, address: str, health: Health) -> None:
-        self.connected.discard(address)
-        self.silent.discard(address)
-        if health is Health.UP:
-            self.connected.add(address)
-            self.ever_answered = True
-        elif health is Health.SILENT:
+        """A new connection was made for a reason, so it becomes the relay."""
+        for state in (self.connected, self.silent, self.slow):
+            state.discard(address)
+        if health is Health.SILENT:
             self.silent.add(address)
+            self._nodes_missed += address in self._dialling and address in self.live
+        elif health is Health.CLOSED:
+            self._closed(address)
+        else:
+            self.connected.add(address)
+            self.shortcuts.discard(address)
+            self.ever_answered = True
+            if health is Health.SLOW:
+                self.slow.add(address)
+            if address not in self.established:
+                self.established.add(address)
+                self._favourite, self._nodes_missed = address, 0
+        self._dialling.pop(address, None)
+
+    def _closed(self, address: str) -> None:
+        """A dial that is turned away at once has cost no handshake."""
+        self.established.discard(address)
+        self._nodes_missed += address in self._dialling and address in self.live
+        if self._dialling.pop(address, False):
+            self._dials.give_back()
 
     def answered(self, address: str) -> None:
         """Only a reply clears a node's failures, or one that greets and then drops each call would get no pause."""
         self.ever_answered = True
+        self._dialling.pop(address, None)
         del self._failures_in_a_row[address]
         self._refusing.discard(address)
 
     def failed(self, address: str, fault: TidewaterError) -> int:
         """Returns how many times in a row the node has now failed."""
+        if address in self._dialling:
+            self._closed(address)
         self.last_fault = fault.message
         self._failures_in_a_row[address] += 1
         return self._failures_in_a_row[address]
@@ -76,10 +149,25 @@ class Nodes:
         """The node has refused a call that any node can answer, so it is passed over until it answers another."""
         self._refusing.add(address)
 
+    def is_open(self, address: str) -> bool:
+        """Whether a call can be sent there without a dial."""
+        return address in self.established or any(
+            address in state for state in (self.silent, self._dialling, self.shortcuts)
+        )
+
+    def is_worth_trying(self, owner: str) -> bool:
+        """Whether a first connection may as well go to this owner."""
+        return not (self.is_troubled(owner) or self.is_open(owner) or self._is_behind_doors)
+
+    def is_late(self, address: str) -> bool:
+        return address in self.silent or address in self.slow
+
     def is_troubled(self, address: str) -> bool:
         return address in self.silent or (address in self._failures_in_a_row and address not in self.connected)
 
     def choose(self) -> str:
+        if self._risk(self._favourite) == 0:
+            return self._favourite
         return self.choose_except(set()) or self.seeds[0]
 
     def choose_except(self, avoided: set[str | None]) -> str | None:
@@ -88,16 +176,44 @@ class Nodes:
         Equals are chosen at random, so that a crowd of clients spreads over them. The choice is kept, or a client would
         connect to them all.
         """
-        live = set(self.live)
-        risks = {address: self._risk(address, live) for address in {*self.connected, *live, *self.seeds} - avoided}
-        if not risks:
+        candidates = {*self.connected, *self._dialling, *self.silent}
+        if self._may_dial():
+            candidates.update(self.live, self.seeds)
+            for door in self.seeds if not self.live and len(self.seeds) == 1 else self._doors:
+                self._add_names_of(door, candidates)
+        candidates -= self.shortcuts.difference(self.seeds)
+        # A load balancer that is dialled again may lead to another node.
+        candidates -= avoided - {door for door in self._doors if self._is_behind_doors and not self.is_open(door)}
+        if not (risks := {address: self._risk(address) for address in candidates}):
             return None
         least = min(risks.values())
-        if risks.get(self._favourite) != least:
-            self._favourite = self._random.choice(sorted(address for address, risk in risks.items() if risk == least))
-        return self._favourite
+        best = sorted(address for address, risk in risks.items() if risk == least)
+        chosen = self._favourite if self._favourite in best else self._random.choice(best)
+        if not avoided or self._favourite not in self.connected:
+            self._favourite = chosen
+        return chosen
 
-    def _risk(self, address: str, live: set[str]) -> int:
-        if self.is_troubled(address) or address in self._refusing:
-            return 3 + self._failures_in_a_row[address]
-        return 0 if address in self.connected else 1 if address in live else 2
+    def _may_dial(self) -> bool:
+        """A client that is still heard leaves most of its dials for the time when it is not."""
+        return not self.has_any_open or (self._dials.is_full if self.connected else self._dials.has_any)
+
+    def _add_names_of(self, door: str, candidates: set[str]) -> None:
+        for number in range(1, _NAMES_OF_A_DOOR):
+            if not self.is_open(name_of(door, number)):
+                return
+            candidates.add(name_of(door, number + 1))
+
+    def _risk(self, address: str) -> int:
+        """Behind a load balancer, all the nodes' own addresses together get as many tries as it does."""
+        failures = self._failures_in_a_row[address]
+        if address in self.silent or address in self._refusing:
+            return _TROUBLED + failures
+        if address in self.connected:
+            return int(address in self.slow)
+        if address in self._dialling and (not failures or self._is_behind_doors):
+            return 2
+        if not self._is_behind_doors:
+            return _TROUBLED + failures if failures else 3 if address in self.live else 4
+        if address_of(address) in self._doors:
+            return _TROUBLED - 2 + failures
+        return _TROUBLED + failures + (-1 if address in self.seeds else self._nodes_missed)

@@ -7,11 +7,12 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 from operator import itemgetter
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeAlias
 
 from . import _wire
 from ._errors import ErrorCode, TidewaterError
-from ._protocol import Health, Message
+from ._protocol import Health, Message, address_of
+from ._timing import now
 from ._wire import Frame, Kind
 
 # Time is counted in ticks, so that a stall of this process, as while another thread holds the interpreter, is not held
@@ -19,8 +20,15 @@ from ._wire import Frame, Kind
 _TICK = 0.1
 _SILENT_AFTER = 10
 _SILENT_BEFORE_HELLO = 20
-_PING_AFTER = 20
-PING_LIMIT = 50
+_PING_AFTER = 10
+_SLOW_AFTER = 10
+_DEAD_AFTER = 50
+# How long a connection that the other machine has accepted may wait for its hello. A new one would only queue again.
+_LONGEST_QUEUE = 200
+
+_SPARE_AFTER_S = 60
+# Behind more rows than this, a late ping may show only that the client's own link is narrow.
+_FEW_BYTES = 256 << 10
 
 _PING_ID = 1
 _STREAM_OF: Callable[[Message], tuple[Any, ...]] = itemgetter("table_id", "tablet", "stream", "token", "schema_id")
@@ -36,6 +44,10 @@ class Socket(Protocol):
     async def abort(self) -> None: ...
 
 
+# Opens a socket to an address. It calls back once the other machine has accepted it, before any handshake.
+Dial: TypeAlias = Callable[[str, Callable[[], None]], Awaitable[Socket]]
+
+
 class Listener(Protocol):
     async def admit(self, connection: "Connection", node: str, routes: Message) -> None:
         """Raises if the node that has said hello is not to be used. Nothing is sent to it meanwhile."""
@@ -46,6 +58,8 @@ class Listener(Protocol):
         ...
 
     def answered(self, reply: Message) -> None: ...
+
+    def ticked(self) -> None: ...
 
     def greeted(self, connection: "Connection", node: str, routes: Message) -> None: ...
 
@@ -76,11 +90,8 @@ class _Call:
 class Connection:
     """It lives on one event loop, and once closed it stays closed."""
 
-    def __init__(
-        self, address: str, open_socket: Callable[[], Awaitable[Socket]], listener: Listener, ping_limit: int
-    ) -> None:
+    def __init__(self, address: str, dial: Dial, listener: Listener) -> None:
         self.closed = False
-        self.ping_limit = ping_limit
         self.address = address
         self._listener = listener
         self._numbers = itertools.count()
@@ -93,15 +104,24 @@ class Connection:
         self._has_unwritten = asyncio.Event()
         self._ticks = self._heard_at = self._ping_answered_at = 0
         self._pinged_at: int | None = 0
-        self._stored_since_ping = 0
-        self._silent = False
+        self._used_at = now()
+        self._accepted = self._ping_is_telling = self._slow = self._silent = False
         self._timer: asyncio.TimerHandle | None = None
-        self._task = asyncio.create_task(self._serve(open_socket))
+        self._task = asyncio.create_task(self._serve(dial))
         self._keep_watch()
 
     @property
     def greeted(self) -> bool:
         return self._allowance is not None and not self.closed
+
+    @property
+    def is_in_use(self) -> bool:
+        return self.greeted and not self._silent and not self.is_spare
+
+    @property
+    def is_spare(self) -> bool:
+        """Whether it has long carried nothing, or is still being opened for calls that have gone another way."""
+        return not self._calls and (not self.greeted or now() - self._used_at >= _SPARE_AFTER_S)
 
     def send(self, fields: Message) -> asyncio.Future[Message]:
         """Cancelling the future tells the node to stop waiting."""
@@ -110,6 +130,7 @@ class Connection:
         if not self._calls and self._pinged_at is None:
             self._heard_at = self._ticks
         self._calls[number] = call
+        self._used_at = now()
         call.reply.add_done_callback(partial(self._withdraw, call))
         self._keep_watch()
         if self.greeted:
@@ -131,9 +152,12 @@ class Connection:
             if not call.reply.done():
                 call.reply.set_exception(cause)
 
-    async def _serve(self, open_socket: Callable[[], Awaitable[Socket]]) -> None:
+    def _accept(self) -> None:
+        self._accepted = True
+
+    async def _serve(self, dial: Dial) -> None:
         try:
-            socket = await open_socket()
+            socket = await dial(address_of(self.address), self._accept)
             try:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._write(socket))
@@ -166,7 +190,7 @@ class Connection:
             self._heard_at = self._ticks
             if self._silent and self.greeted:
                 self._silent = False
-                self._listener.changed(self, Health.UP)
+                self._listener.changed(self, Health.SLOW if self._slow else Health.UP)
             for kind, number, body in frames:
                 if kind == Kind.HELLO:
                     await self._greet(_wire.reply_in(kind, body))
@@ -186,7 +210,9 @@ class Connection:
             self._listener.pushed(_wire.reply_in(kind, body))
         elif kind == Kind.ALIVE:
             if number == _PING_ID and self._pinged_at is not None:
-                self.ping_limit = PING_LIMIT if self._ticks - self._pinged_at < PING_LIMIT else self.ping_limit
+                if self._slow and self._ticks - self._pinged_at < _SLOW_AFTER:
+                    self._slow = False
+                    self._listener.changed(self, Health.UP)
                 self._pinged_at, self._ping_answered_at = None, self._ticks
         elif kind == Kind.ALLOWANCE and self._allowance is not None:
             self._allowance = int.from_bytes(body)
@@ -197,7 +223,6 @@ class Connection:
             self._send_granted(call.stream)
         elif kind in (Kind.REPLY, Kind.APPENDED, Kind.REPLY_WITH_ROWS):
             reply = _wire.reply_in(kind, body)
-            self._stored_since_ping += max(1, call.row_bytes) if kind == Kind.APPENDED else 0
             self._forget(call)
             self._listener.answered(reply)
             if not call.reply.done():
@@ -261,7 +286,9 @@ class Connection:
     def _ping(self) -> None:
         """It waits behind all that the socket holds, so a late one shows a crawling connection or a dead one."""
         if self._pinged_at is None:
-            self._pinged_at, self._stored_since_ping = self._ticks, 0
+            self._pinged_at = self._ticks
+            granted = sum(call.row_bytes for call in self._calls.values() if call.granted)
+            self._ping_is_telling = self._unasked_bytes + granted <= _FEW_BYTES
             self._unwritten.appendleft(_wire.frame(Kind.PING, _PING_ID))
             self._has_unwritten.set()
             self._keep_watch()
@@ -282,10 +309,20 @@ class Connection:
             oldest = next(iter(self._calls.values()), None)
             if oldest is not None and self._ticks - max(oldest.began, self._ping_answered_at) >= _PING_AFTER:
                 self._ping()
-        elif self._ticks - self._pinged_at >= self.ping_limit:
-            largest = max((call.row_bytes for call in self._calls.values()), default=0)
-            if self.greeted and not self._silent and self._stored_since_ping < max(1, largest):
-                # One large batch may be all that holds the ping up, and it must get through in the end.
-                self.ping_limit *= 2
-            self.close(TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} did not answer"))
+        else:
+            self._await_ping(self._ticks - self._pinged_at)
         self._keep_watch()
+        self._listener.ticked()
+
+    def _await_ping(self, waited: int) -> None:
+        """A connection on which the node is heard is kept however late it is: a new one would only add to the work."""
+        if self.greeted:
+            is_dead = min(waited, self._ticks - self._heard_at) >= _DEAD_AFTER
+        else:
+            is_dead = waited >= (_LONGEST_QUEUE if self._accepted else _DEAD_AFTER)
+        if is_dead:
+            self.close(TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} did not answer"))
+        elif self._ping_is_telling and not self._slow and waited >= _SLOW_AFTER:
+            self._slow = True
+            if not self._silent:
+                self._listener.changed(self, Health.SLOW)

@@ -1,11 +1,13 @@
 """Opens the WebSockets that carry calls, and the requests that carry scans."""
 
+import asyncio
 import io
 import json
 import socket
 import ssl
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -22,6 +24,10 @@ _CODE_OF_STATUS = {
     429: ErrorCode.BUSY,
 }
 _PROBE_AFTER_SECONDS = 3
+_ACCEPTED_WITHIN_SECONDS = 4
+
+# The sockets of the dial that this task is making. aiohttp tells nothing between a connection and its handshake.
+_DIALLED: ContextVar[list[socket.socket]] = ContextVar("dialled")
 
 
 def parse_url(text: str) -> str:
@@ -54,7 +60,15 @@ def _probing_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     for option in ("TCP_KEEPIDLE", "TCP_KEEPINTVL"):
         if hasattr(socket, option):
             opened.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _PROBE_AFTER_SECONDS)
+    _DIALLED.get([]).append(opened)
     return opened
+
+
+def _tell_if_connected(sockets: list[socket.socket], accepted: Callable[[], None]) -> None:
+    for each in sockets:
+        with suppress(OSError):
+            each.getpeername()
+            accepted()
 
 
 class WebSocket:
@@ -83,7 +97,7 @@ class WebSocket:
 
 class Http:
     def __init__(self, token: str | None, ca_file: str | None) -> None:
-        self.runs: Mapping[str, str] = {}
+        self.headers_for: Callable[[str], dict[str, str]] = lambda _: {}
         headers = {"Content-Type": "application/json"}
         if token:
             headers["Authorization"] = f"Bearer {token}"
@@ -94,7 +108,16 @@ class Http:
             connector=connector, headers=headers, timeout=aiohttp.ClientTimeout(), read_bufsize=READ_BYTES
         )
 
-    async def dial(self, address: str) -> WebSocket:
+    async def dial(self, address: str, accepted: Callable[[], None] = lambda: None) -> WebSocket:
+        sockets: list[socket.socket] = []
+        _DIALLED.set(sockets)
+        look = asyncio.get_running_loop().call_later(_ACCEPTED_WITHIN_SECONDS, _tell_if_connected, sockets, accepted)
+        try:
+            return await self._upgrade(address)
+        finally:
+            look.cancel()
+
+    async def _upgrade(self, address: str) -> WebSocket:
         url = f"{address}/v1/connect?encoding=json"
         with connection_faults(address):
             try:
@@ -108,8 +131,7 @@ class Http:
 
     async def post(self, address: str, path: str, body: bytes) -> aiohttp.ClientResponse:
         """Returns a successful response as soon as it begins. The caller closes it."""
-        # A plain request gets no hello, so it names the process that it is meant for, and any other refuses it.
-        headers = {"Tidewater-Run": self.runs[address]} if address in self.runs else {}
+        headers = self.headers_for(address)
         with connection_faults(address):
             response = await self._session.post(
                 address + path, data=io.BytesIO(body), headers=headers, allow_redirects=False

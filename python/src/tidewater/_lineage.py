@@ -35,6 +35,16 @@ class Lineage:
         self.members = routes["nodes"]
         self.runs.update(_runs_in(routes))
 
+    def headers_for(self, address: str) -> dict[str, str]:
+        """A plain request gets no hello, so it names the process that it is meant for, and any other refuses it.
+
+        For a load balancer it names several, of which whoever answers must know one.
+        """
+        if address in self.runs:
+            return {"Tidewater-Run": self.runs[address]}
+        some = [self.runs[member] for member in self.members[:8] if member in self.runs]
+        return {"Tidewater-Runs": ",".join(some)} if some else {}
+
     def is_foreign(self, routes: Message) -> bool:
         return bool(self._cluster) and routes.get("cluster") != self._cluster
 

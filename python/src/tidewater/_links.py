@@ -1,11 +1,9 @@
 """One connection to each node that is used, however late it answers."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from functools import partial
 
-from ._connection import PING_LIMIT, Connection, Socket
-from ._errors import TidewaterError
+from ._connection import Connection, Dial
+from ._errors import ErrorCode, TidewaterError
 from ._lineage import Lineage
 from ._protocol import Health, Message, Watcher
 from ._rebuffs import Rebuffs
@@ -16,7 +14,7 @@ class Links:
 
     watcher: Watcher
 
-    def __init__(self, dial: Callable[[str], Awaitable[Socket]]) -> None:
+    def __init__(self, dial: Dial) -> None:
         self._dial = dial
         self._closed = False
         self._by_address: dict[str, Connection] = {}
@@ -28,8 +26,7 @@ class Links:
             return asyncio.get_running_loop().create_future()
         connection = self._by_address.get(address)
         if connection is None or connection.closed:
-            ping_limit = PING_LIMIT if connection is None else connection.ping_limit
-            connection = self._by_address[address] = Connection(address, partial(self._dial, address), self, ping_limit)
+            connection = self._by_address[address] = Connection(address, self._dial, self)
         return connection.send(call)
 
     def close(self, cause: TidewaterError) -> None:
@@ -37,6 +34,12 @@ class Links:
         self._closed = True
         for connection in self._by_address.values():
             connection.close(cause)
+
+    def ticked(self) -> None:
+        """A node signs nothing for a connection that has been closed while it waited in the queue."""
+        if any(connection.is_in_use for connection in self._by_address.values()):
+            for spare in [each for each in self._by_address.values() if each.is_spare and not each.closed]:
+                spare.close(TidewaterError(ErrorCode.UNAVAILABLE, "the connection was not needed"))
 
     def _is_admitted(self, address: str) -> bool:
         return address in self._by_address and self._by_address[address].greeted

@@ -10,7 +10,6 @@ Message: TypeAlias = dict[str, Any]
 
 RING_SIZE = 2**32
 ROUTES: Message = {"op": "routes", "doubted": [], "wait_millis": 0}
-NEVER_RELAYED = ("open_stream", "append")
 
 _FOR_ANY_NODE = ("routes", "status", "convert_rows")
 _RESULT_OF = {
@@ -38,9 +37,13 @@ _RESULT_OF = {
 
 
 class Health(Enum):
-    """The state of the connection to one node. A silent one is open and owes replies, but nothing comes."""
+    """The state of the connection to one node.
+
+    A slow one is heard, but is late with a ping. A silent one is open and owes replies, but nothing comes.
+    """
 
     UP = auto()
+    SLOW = auto()
     SILENT = auto()
     CLOSED = auto()
 
@@ -63,6 +66,15 @@ class Transport(Protocol):
     def send(self, address: str, call: Message) -> asyncio.Future[Message]:
         """Carries a call to one node, once. It fails only with a `TidewaterError`, and cancelling abandons it."""
         ...
+
+
+def name_of(address: str, number: int) -> str:
+    """Stands for an address wherever one is taken, and has a connection of its own. The first name is the address."""
+    return address if number == 1 else f"{address}#{number}"
+
+
+def address_of(name: str) -> str:
+    return name.partition("#")[0]
 
 
 def _hash(text: str) -> int:

@@ -8,8 +8,9 @@ from random import Random
 
 from ._cluster import Nodes, RouteTable
 from ._errors import ErrorCode, TidewaterError
-from ._protocol import NEVER_RELAYED, Health, Message, Transport, position_of_call, reply_of
+from ._protocol import Health, Message, Transport, position_of_call, reply_of
 from ._search import RouteSearch
+from ._shortcuts import Shortcuts
 from ._timing import RETRY
 from ._wire import as_json
 
@@ -17,6 +18,8 @@ from ._wire import as_json
 _HINTS_FOLLOWED_AT_ONCE = 2
 # Nothing is known of the first node that a client tries, so it gets less patience than any other, and only once.
 _FIRST_CONTACT_S = 0.7
+# The pauses between these add up to about 4 s, which outlasts a takeover. Then the relay itself is suspected.
+_REFUSALS_THROUGH_A_RELAY = 6
 # A checkpoint's call is sent once more if a node sits on it. Other calls may be large or have an order.
 _COPIED_OPS = ("seal", "watch")
 _COPY_AFTER_S = 10
@@ -38,14 +41,14 @@ class _Pending:
     copy: asyncio.Future[Message] | asyncio.TimerHandle | None = None
     pause: asyncio.TimerHandle | None = None
     refusals: int = 0
-    # Another node could not get it through to this owner.
-    straight: bool = False
-    # This owner has refused it in a way that suggests that there is another.
+    # Its rows have been sent a second time because a relay was late, which happens only once.
+    copied: bool = False
+    # It has been refused in a way that suggests that another node knows better.
     misdirected: bool = False
 
     @property
-    def may_be_relayed(self) -> bool:
-        return self.position is None or not (self.straight or self.call["op"] in NEVER_RELAYED)
+    def is_append(self) -> bool:
+        return bool(self.call["op"] == "append")
 
     def stop(self) -> None:
         for waiting in (self.attempt, self.copy, self.pause):
@@ -76,12 +79,15 @@ class Router:
         # Runs from when another cluster's node answers, until one of this client's own does.
         self._stranger_timer: asyncio.TimerHandle | None = None
         self._nodes = Nodes(seeds, random)
+        self.shortcuts = Shortcuts(transport, self._nodes, random)
         self._table = RouteTable()
         self._search = RouteSearch(self, transport, self._nodes, random)
         # In the order in which they were made, which is the order in which those that move together are sent.
         self._calls: dict[_Pending, None] = {}
         # Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call.
         self._resting: set[str] = set()
+        # Appends under way by a path that later ones would not take. Those wait, so that they do not overtake.
+        self._on_old_paths: dict[int | None, set[_Pending]] = {}
         self._contact_begun = False
         transport.watcher = self
 
@@ -108,10 +114,12 @@ class Router:
     def learned(self, greeter: str | None, routes: Message) -> None:
         self._nodes.gone = self._nodes.gone.union(self._nodes.live).difference(routes["nodes"])
         self._nodes.live = routes["nodes"]
+        if greeter is not None:
+            self._nodes.greeted_by(greeter)
         if self._table.learn_all(routes["routes"]):
             for pending in self._calls:
                 # The node that has just said this passes these calls on by the same routes.
-                if greeter is not None and pending.target == greeter and pending.may_be_relayed:
+                if greeter is not None and pending.target == greeter:
                     pending.owner = self._owner_of(pending)
             self._loop.call_soon(self._reconsider)
 
@@ -119,6 +127,7 @@ class Router:
         if not self._contact_begun and len(self._nodes.seeds) > 1:
             self._loop.call_later(_FIRST_CONTACT_S, self._leave_first_contact, address)
         self._contact_begun = True
+        self._nodes.contacting(address)
 
     def _leave_first_contact(self, address: str) -> None:
         if not self._nodes.ever_answered and not self._nodes.is_troubled(address):
@@ -159,11 +168,21 @@ class Router:
     def _withdraw(self, pending: _Pending, _: object) -> None:
         del self._calls[pending]
         pending.stop()
+        self._leave_old_path(pending)
+
+    def _leave_old_path(self, pending: _Pending) -> None:
+        if (others := self._on_old_paths.get(pending.position)) and pending in others:
+            others.remove(pending)
+            if not others:
+                # The empty set stays until those that wait are placed, or a new append could get ahead of them.
+                self._loop.call_soon(self._reconsider)
 
     def _is_stuck(self, pending: _Pending) -> bool:
         if pending.position is None or pending.result.done():
             return False
-        return pending.target is None or pending.misdirected or self._nodes.is_troubled(pending.target)
+        if (target := pending.target) is None or pending.misdirected:
+            return True
+        return self._nodes.is_troubled(target) or (self._nodes.is_late(target) and target != pending.owner)
 
     def _owner_of(self, pending: _Pending) -> str | None:
         return None if pending.position is None else self._table.owner_of(pending.position)
@@ -173,24 +192,31 @@ class Router:
         if (owner := self._owner_of(pending)) == pending.owner:
             return False
         pending.owner = owner
-        pending.straight = pending.misdirected = False
+        pending.misdirected = False
         return True
 
     def _target_for(self, pending: _Pending) -> str | None:
         """A handshake costs more than all of a checkpoint's calls, so a connection that is there is the one to use."""
         owner, nodes = pending.owner, self._nodes
-        if not pending.may_be_relayed or owner in nodes.connected:
+        if owner is None and pending.misdirected:
+            return None
+        if owner in (nodes.established if pending.is_append else nodes.connected):
             return owner
-        return owner if owner is not None and not nodes.connected and not nodes.is_troubled(owner) else nodes.choose()
+        is_first = owner is not None and not nodes.has_any_open and nodes.is_worth_trying(owner)
+        return owner if is_first else nodes.choose()
 
     def _place(self, pending: _Pending) -> None:
         pending.stop()
+        self._leave_old_path(pending)
         if pending.result.done():
             return
         self._note_owner(pending)
         target = pending.target = self._target_for(pending)
-        if target is not None and target not in self._resting:
+        would_overtake = pending.position in self._on_old_paths and pending.is_append
+        if target is not None and target not in self._resting and not would_overtake:
             self.contacting(target)
+            if pending.owner is not None and pending.call["op"] in ("append", "open_stream"):
+                self.shortcuts.wrote(pending.owner, len(pending.call.get("rows", b"")))
             pending.attempt = self._transport.send(target, pending.call)
             pending.attempt.add_done_callback(partial(self._ended, pending, target))
             if pending.call["op"] in _COPIED_OPS:
@@ -215,6 +241,7 @@ class Router:
         if attempt is not pending.attempt or pending.result.done():
             return
         pending.stop()
+        self._leave_old_path(pending)
         if isinstance(fault, TidewaterError):
             self._broke(pending, target, fault)
             return
@@ -234,7 +261,6 @@ class Router:
         if target not in self._resting:
             self._resting.add(target)
             self._loop.call_later(RETRY.after(self._nodes.failed(target, fault), self.random), self._rested, target)
-        pending.straight = False
         pending.report(fault)
         self._place(pending)
 
@@ -260,11 +286,14 @@ class Router:
             return
         if pending.position is None:
             self._nodes.distrust(target)
-        elif target == pending.owner:
+            return
+        lasting = pending.refusals >= _REFUSALS_THROUGH_A_RELAY
+        # A relay names the owner that its client knows already if it cannot reach it.
+        if pending.owner is not None and (lasting or pending.owner == (refusal.get("route") or {}).get("address")):
+            self.shortcuts.dial(pending.owner)
+        if lasting or pending.owner in (None, target):
             pending.misdirected = True
             self._search.start()
-        else:
-            pending.straight = True
 
     def _pause(self, pending: _Pending, delay: float) -> None:
         pending.stop()
@@ -272,6 +301,7 @@ class Router:
 
     def _reconsider(self, delay: float = 0) -> None:
         """Places the calls again that have a new owner, after `delay`, and those that need wait no longer."""
+        self._on_old_paths.clear()
         for pending in list(self._calls):
             under_way = pending.attempt is not None
             if self._note_owner(pending):
@@ -283,14 +313,30 @@ class Router:
                     self._place(pending)
             elif not under_way and pending.pause is None:
                 self._place(pending)
-            elif under_way and pending.target in self._nodes.silent:
-                self._leave_if_free(pending)
+            elif under_way and pending.target is not None:
+                self._reconsider_path(pending, pending.target)
 
-    def _leave_if_free(self, pending: _Pending) -> None:
-        """A silent owner may only be slow, and keeps its calls until another is known. Any other node is left."""
-        other = None if pending.target == pending.owner else self._target_for(pending)
-        if other is not None and not self._nodes.is_troubled(other):
-            pending.report(TidewaterError(ErrorCode.UNAVAILABLE, f"{pending.target} is silent"))
-            self._place(pending)
-        else:
+    def _reconsider_path(self, pending: _Pending, target: str) -> None:
+        nodes, better = self._nodes, self._target_for(pending)
+        if better is not None and better != target:
+            if self._is_worth_moving(pending, target, better):
+                if nodes.is_late(target):
+                    pending.copied |= pending.is_append and target in nodes.established
+                    how = "silent" if target in nodes.silent else "slow"
+                    pending.report(TidewaterError(ErrorCode.UNAVAILABLE, f"{target} is {how}"))
+                self._place(pending)
+                return
+            if pending.is_append:
+                self._on_old_paths.setdefault(pending.position, set()).add(pending)
+        if self._is_stuck(pending):
             self._search.start()
+
+    def _is_worth_moving(self, pending: _Pending, source: str, to: str) -> bool:
+        """A late owner keeps its calls until another is known. Rows leave a late relay only for one that is heard."""
+        nodes = self._nodes
+        heard = to in nodes.connected and not nodes.is_late(to)
+        hopeful = source in nodes.silent and not nodes.is_troubled(to)
+        if source not in nodes.established:
+            return heard or hopeful
+        may_leave = nodes.is_late(source) and source != pending.owner and not pending.copied
+        return may_leave and (heard or (hopeful and not pending.is_append))

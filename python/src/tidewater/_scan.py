@@ -40,9 +40,10 @@ _ROWS_ASKED_AGAIN = 1 << 16
 
 
 class _Download(io.RawIOBase):
-    def __init__(self, session: Session, address: str, response: aiohttp.ClientResponse) -> None:
+    def __init__(self, session: Session, address: str, servers: list[str], response: aiohttp.ClientResponse) -> None:
         self._session = session
         self._address = address
+        self._servers = servers
         self._response = response
         self.token = response.headers.get("Tidewater-Resume", "")
         self.table_id = response.headers.get("Tidewater-Table-Id")
@@ -51,11 +52,12 @@ class _Download(io.RawIOBase):
     async def begin(cls, session: Session, table: str, request: Message, query: str = "", failures: int = 0) -> Self:
         path = f"/v1/tables/{quote(table, safe='')}/scan{query}"
         while True:
-            address = _choose(table, await session.router.call(ROUTES), failures)
+            node = _choose(table, await session.router.call(ROUTES), failures)
             try:
-                if address is not None:
+                if node is not None:
+                    address, servers = await session.router.shortcuts.way_to(node)
                     post = session.http.post(address, path, as_json(request))
-                    return cls(session, address, await _while_alive(session, address, post))
+                    return cls(session, address, servers, await _while_alive(session, servers, post))
             except TidewaterError as refusal:
                 if not refusal.code.retryable:
                     raise
@@ -66,7 +68,7 @@ class _Download(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        chunk = self._session.run(lambda: _while_alive(self._session, self._address, self._read(len(buffer))))
+        chunk = self._session.run(lambda: _while_alive(self._session, self._servers, self._read(len(buffer))))
         buffer[: len(chunk)] = chunk
         return len(chunk)
 
@@ -103,7 +105,7 @@ def _choose(table: str, reply: Message, failures: int) -> str | None:
     return owner if (owner and not failures) or not nodes else nodes[failures % len(nodes)]
 
 
-async def _while_alive(session: Session, address: str, step: Coroutine[Any, Any, T]) -> T:
+async def _while_alive(session: Session, servers: list[str], step: Coroutine[Any, Any, T]) -> T:
     """A scan may rightly be silent for minutes, so it has no timeout. Other nodes say whether its node is alive."""
     task = asyncio.create_task(step)
     try:
@@ -111,8 +113,8 @@ async def _while_alive(session: Session, address: str, step: Coroutine[Any, Any,
             await asyncio.wait([task], timeout=_LIFE_CHECK)
             if task.done():
                 return task.result()
-            if address not in (await session.router.call(ROUTES))["nodes"]:
-                raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} stopped during the scan")
+            if gone := set(servers).difference((await session.router.call(ROUTES))["nodes"]):
+                raise TidewaterError(ErrorCode.UNAVAILABLE, f"{min(gone)} stopped during the scan")
     finally:
         task.cancel()
 

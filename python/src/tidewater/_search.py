@@ -64,7 +64,7 @@ class RouteSearch:
         if not (stuck := self._calls.stuck_at()):
             self.stop()
             return
-        if (address := self._nodes.choose_except(self._asked | stuck)) is None:
+        if (address := self._nodes.choose_except(self._asked | stuck | self._nodes.exhausted)) is None:
             self._asked.clear()
             address = self._nodes.choose()
         # Thousands of jobs lose a node in one instant, and those that will be told of its heir need not ask.

@@ -109,7 +109,7 @@ class Session:
             raise TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}") from None
         self.store = Store(settings.files, settings.ca_file)
         links = Links(self.http.dial)
-        self.http.runs = links.lineage.runs
+        self.http.headers_for = links.lineage.headers_for
         self.router = Router(settings.seeds, links, Random(), settings.connect_timeout)
         started.set_result(None)
         try:

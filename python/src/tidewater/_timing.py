@@ -31,6 +31,32 @@ def now() -> float:
     return asyncio.get_running_loop().time()
 
 
+class Ration:
+    """Allows something a few times at once, and from then on once in each period."""
+
+    def __init__(self, most: int, period: float) -> None:
+        self._most = most
+        self._period = period
+        self._full_at = now()
+
+    @property
+    def has_any(self) -> bool:
+        return self._full_at - now() <= (self._most - 1) * self._period
+
+    @property
+    def is_full(self) -> bool:
+        return self._full_at <= now()
+
+    def take(self) -> bool:
+        """Returns whether there was one to take."""
+        if left := self.has_any:
+            self._full_at = max(self._full_at, now()) + self._period
+        return left
+
+    def give_back(self) -> None:
+        self._full_at -= self._period
+
+
 async def together(steps: Iterable[Awaitable[T]]) -> list[T]:
     """Every step's value, in order. The first failure cancels the others."""
     futures = [asyncio.ensure_future(step) for step in steps]

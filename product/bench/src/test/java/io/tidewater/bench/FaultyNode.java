@@ -47,7 +47,8 @@ final class FaultyNode implements Service, AutoCloseable {
         var budget = new Budget(1 << 30, 100_000);
         var calls = new ConnectApi(
                 (_, _, _) -> this,
-                new Sessions.Port(url(), new RouteFeed(), budget, budget, Runnable::run, Sessions.ALLOWANCE_BYTES));
+                new Sessions.Port(url(), new RouteFeed(), budget, budget, Runnable::run, Sessions.ALLOWANCE_BYTES),
+                _ -> null);
         var scans = Endpoint.of("POST", "/v1/tables/{table}/scan", Handler.waiting(this::scan));
         port.serve(new Dispatch(List.of(calls.endpoint(), scans), Gate.forLoopback(url()), budget));
     }

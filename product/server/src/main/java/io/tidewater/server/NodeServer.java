@@ -181,7 +181,15 @@ public final class NodeServer implements AutoCloseable {
         var gateway = new Gateway(node, metrics.latencies(), threads.decoding());
         var client = new ClientLogic(gateway, threads.loop());
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
-        endpoints.add(new ConnectApi(gateway::serviceFor, port).endpoint());
+        endpoints.add(new ConnectApi(
+                        gateway::serviceFor,
+                        port,
+                        loop -> node.relaying()
+                                .on(
+                                        loop,
+                                        HttpTransport.lanesOn(
+                                                loop, listener.channels(), exposure.towardsPeers(address))))
+                .endpoint());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(
                 settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));
@@ -202,7 +210,11 @@ public final class NodeServer implements AutoCloseable {
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
         listener.queues().forEach(node::watchForLag);
-        listener.serve(new Dispatch(endpoints, exposure.gate(address).onlyForRun(node.run()), budget));
+        listener.serve(new Dispatch(
+                endpoints,
+                exposure.gate(address)
+                        .onlyForRun(node.run(), () -> node.routes().current().runs()),
+                budget));
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);

@@ -5,17 +5,23 @@ import static io.tidewater.server.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Upgraded;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +74,75 @@ class IdleConnectionsTest {
         use(port.connect());
 
         assertClosed(longestIdle);
+    }
+
+    @Test
+    void clientsThatAreAtWorkAreDisplacedOnlyInTurnsAndQuietOnesAtOnce() throws IOException {
+        var quiet = new AtomicReference<>(Duration.ZERO);
+        var upgraded = new Semaphore(0);
+        var connect = Endpoint.of("GET", "/connect", exchange -> exchange.upgrade(_ -> new Job(quiet, upgraded)))
+                .evenWhenBusy();
+        try (var full = new BarePort(1, new Connections(2, Duration.ofDays(1)), connect)) {
+            Socket first = upgrade(full.connect(), upgraded);
+            upgrade(full.connect(), upgraded);
+
+            upgrade(full.connect(), upgraded);
+            assertClosed(first);
+            assertClosed(full.connect());
+
+            quiet.set(Duration.ofMinutes(1));
+            upgrade(full.connect(), upgraded);
+        }
+    }
+
+    /** A connection between two of its calls. */
+    private static final class Job extends ChannelInboundHandlerAdapter implements Upgraded {
+        private final AtomicReference<Duration> quiet;
+        private ChannelHandlerContext context;
+
+        Job(AtomicReference<Duration> quiet, Semaphore made) {
+            this.quiet = quiet;
+            made.release();
+        }
+
+        @Override
+        public void grantedTo(Grant grant) {}
+
+        @Override
+        public boolean isIdle() {
+            return true;
+        }
+
+        @Override
+        public Duration quietFor() {
+            return quiet.get();
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext added) {
+            context = added;
+        }
+
+        @Override
+        public void close() {
+            context.pipeline().firstContext().close();
+        }
+    }
+
+    private static Socket upgrade(Socket socket, Semaphore upgraded) throws IOException {
+        String request = """
+                GET /connect HTTP/1.1\r
+                Host: localhost\r
+                Connection: upgrade\r
+                Upgrade: websocket\r
+                Sec-WebSocket-Version: 13\r
+                Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+                \r
+                """;
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        assertThat(Http.statusOn(socket)).isEqualTo(101);
+        upgraded.acquireUninterruptibly();
+        return socket;
     }
 
     @Test

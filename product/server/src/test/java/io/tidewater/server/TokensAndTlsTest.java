@@ -5,7 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.http.HttpOptions;
+import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.http.Connections;
@@ -19,7 +26,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -229,6 +239,54 @@ class TokensAndTlsTest {
         assertThat(admin.calls(relay).getFirst().path("code").asText()).isEqualTo("forbidden");
         assertThat(stranger.as(NODE).calls(relay).getFirst().path("result").asText())
                 .isEqualTo("status");
+    }
+
+    /** One of the two nodes relays these calls, under a token of its own that may do anything. */
+    @Test
+    void aRelayLendsNobodyItsOwnRights() throws Exception {
+        admin.createTable("web.relayed");
+        var table = TableName.parse("web.relayed");
+        String id =
+                admin.get("/v1/tables/web.relayed").ok().at("/definition/id").asText();
+        var options = HttpOptions.defaults()
+                .withCaFile(
+                        Path.of(pem("CERTIFICATE", keys.getCertificate("node").getEncoded())));
+        try (var mayWrite = new HttpTransport(options.withToken(WEB_WRITER));
+                var mayRead = new HttpTransport(options.withToken(WEB_READER))) {
+            for (JsonNode each : admin.get("/v1/status").ok().path("nodes")) {
+                String node = each.path("address").asText();
+                var open = new Call.OpenStream(
+                        table, id, 0, "job-" + URI.create(node).getPort(), "writer", 0, null);
+                var opened =
+                        (Reply.Opened) mayWrite.send(node, List.of(open)).join().getFirst();
+                byte[] row = "{\"id\": 1}".getBytes(StandardCharsets.UTF_8);
+                var append = new Call.Append(
+                        table, id, 0, open.stream(), opened.stream().token(), 0, 1, 0, null, RowFormat.JSONL, row);
+
+                assertThat(mayRead.send(node, List.of(append, open)).join())
+                        .extracting(reply -> ((Reply.Failure) reply).code())
+                        .containsExactly(ErrorCode.FORBIDDEN, ErrorCode.FORBIDDEN);
+                assertThat(mayWrite.send(node, List.of(append)).join()).containsExactly(new Reply.Appended(1));
+            }
+        } finally {
+            admin.send("DELETE", "/v1/tables/web.relayed", "").ok();
+        }
+    }
+
+    @Test
+    void aRequestThroughALoadBalancerMustNameOneOfTheClustersRuns() throws Exception {
+        String run = admin.get("/v1/status").ok().at("/nodes/0/run").asText();
+
+        assertThat(statusGiven("gone," + run)).isEqualTo(200);
+        assertThat(statusGiven("gone,foreign")).isEqualTo(503);
+    }
+
+    private static int statusGiven(String runs) throws Exception {
+        var request = HttpRequest.newBuilder(URI.create(peer + "/v1/status"))
+                .headers("Authorization", "Bearer " + ADMIN, HttpTransport.RUNS_HEADER, runs);
+        return trusting(keys)
+                .send(request.build(), HttpResponse.BodyHandlers.discarding())
+                .statusCode();
     }
 
     @Test

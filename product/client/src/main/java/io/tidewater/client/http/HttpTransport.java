@@ -2,6 +2,9 @@ package io.tidewater.client.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -17,6 +20,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.client.link.Links;
 import io.tidewater.client.routing.Admission;
+import io.tidewater.client.routing.Lanes;
 import io.tidewater.client.routing.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +33,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
     /** A plain request gets no hello, so it names the process that it is meant for, and any other refuses it. */
     public static final String RUN_HEADER = "Tidewater-Run";
 
-    private final LoopScheduler scheduler = LoopScheduler.shared();
+    /** In its place, for a load balancer: some of the cluster's processes, of which whoever answers must know one. */
+    public static final String RUNS_HEADER = "Tidewater-Runs";
+
+    private final LoopScheduler scheduler;
 
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final Sockets sockets;
@@ -37,6 +44,11 @@ public final class HttpTransport implements Transport, AutoCloseable {
     private final Requests requests;
 
     public HttpTransport(HttpOptions options) {
+        this(options, LoopScheduler.shared(), NioSocketChannel::new);
+    }
+
+    private HttpTransport(HttpOptions options, LoopScheduler scheduler, ChannelFactory<? extends Channel> channels) {
+        this.scheduler = scheduler;
 
         options.headers().forEach(headers::set);
         String token = options.token();
@@ -46,9 +58,14 @@ public final class HttpTransport implements Transport, AutoCloseable {
             }
             headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
         }
-        sockets = new Sockets(scheduler.loop(), options.caFile());
+        sockets = new Sockets(scheduler.loop(), channels, options.caFile());
         links = new Links((address, receiver) -> new NodeSocket(address, sockets, headers, receiver), scheduler);
         requests = new Requests(sockets);
+    }
+
+    /** Connections that run on a node's own socket thread, and end with it. {@code channels} must suit that thread. */
+    public static Lanes lanesOn(LoopScheduler loop, ChannelFactory<? extends Channel> channels, HttpOptions options) {
+        return new HttpTransport(options, loop, channels).links;
     }
 
     /**
@@ -105,6 +122,8 @@ public final class HttpTransport implements Transport, AutoCloseable {
             String run = links.runAt(address);
             if (run != null) {
                 request.headers().set(RUN_HEADER, run);
+            } else if (!links.someRuns().isEmpty()) {
+                request.headers().set(RUNS_HEADER, String.join(",", links.someRuns()));
             }
             requests.begin(address, endpoint, request, exchange);
         } catch (JsonProcessingException unencodable) {

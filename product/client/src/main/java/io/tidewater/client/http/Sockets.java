@@ -2,12 +2,12 @@ package io.tidewater.client.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
@@ -33,12 +33,14 @@ final class Sockets {
             Executors.newCachedThreadPool(new DefaultThreadFactory("tidewater-look-up", true));
 
     private final EventLoop loop;
+    private final ChannelFactory<? extends Channel> channels;
     private final @Nullable Path caFile;
     private final Set<Channel> open = new HashSet<>();
     private @Nullable Tls tls;
     private boolean closed;
 
-    Sockets(EventLoop loop, @Nullable Path caFile) {
+    Sockets(EventLoop loop, ChannelFactory<? extends Channel> channels, @Nullable Path caFile) {
+        this.channels = channels;
         this.loop = loop;
         this.caFile = caFile;
         this.tls = caFile == null ? null : new Tls(caFile);
@@ -82,7 +84,7 @@ final class Sockets {
         }
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
-                .channelFactory(NioSocketChannel::new)
+                .channelFactory(channels)
                 .disableResolver()
                 .handler(new ChannelInitializer<>() {
                     @Override

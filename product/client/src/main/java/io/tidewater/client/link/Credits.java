@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's appends as the node has room for them. Each stream keeps its order, and holds up no other. */
@@ -28,8 +29,21 @@ final class Credits {
     }
 
     /** A stream that has a number, and its appends that have been asked for and not sent, in any format. */
-    record Stream(int number, Deque<Outgoing> asked) {}
+    static final class Stream {
+        final int number;
+        final Deque<Outgoing> asked;
+        long usedNanos;
 
+        Stream(int number, Deque<Outgoing> asked) {
+            this.number = number;
+            this.asked = asked;
+        }
+    }
+
+    /** A stream that has sent nothing for this long gives up its number before a connection takes more. */
+    private static final long STALE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final int numbers;
     private final Writer writer;
 
     /** The one that was used longest ago comes first. */
@@ -43,7 +57,8 @@ final class Credits {
         boolean write(Outgoing outgoing, Frame frame);
     }
 
-    Credits(int allowance, Writer writer) {
+    Credits(int allowance, int numbers, Writer writer) {
+        this.numbers = numbers;
         this.allowance = allowance;
         this.writer = writer;
     }
@@ -65,6 +80,15 @@ final class Credits {
         int bytes = append.rows().length;
         if (stream == null) {
             return;
+        }
+        stream.usedNanos = outgoing.madeNanos;
+        if (outgoing.onRoom != null) {
+            // It takes its place in the stream's order when its rows come.
+            writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, outgoing.awaitedBytes));
+        } else if (outgoing.granted) {
+            outgoing.queue = stream;
+            stream.asked.add(outgoing);
+            sendGranted(stream);
         } else if (stream.asked.isEmpty() && unaskedBytes + bytes <= allowance) {
             outgoing.unaskedBytes = bytes;
             unaskedBytes += bytes;
@@ -82,6 +106,9 @@ final class Credits {
 
     void granted(Outgoing outgoing) {
         outgoing.granted = true;
+        if (outgoing.onRoom != null) {
+            outgoing.onRoom.run();
+        }
         sendGranted(outgoing.queue);
     }
 
@@ -121,7 +148,7 @@ final class Credits {
     /** Gives nothing if the call has been dealt with in another way. */
     private @Nullable Stream bind(Outgoing outgoing, Key key) {
         Iterator<Stream> oldest = streams.values().iterator();
-        Stream stream = streams.size() < Frame.STREAM_NUMBERS ? new Stream(streams.size(), new ArrayDeque<>(0)) : null;
+        Stream stream = takesNewNumber(outgoing.madeNanos) ? new Stream(streams.size(), new ArrayDeque<>(0)) : null;
         boolean reused = stream == null;
         while (stream == null && oldest.hasNext()) {
             Stream candidate = oldest.next();
@@ -153,6 +180,14 @@ final class Credits {
         var bound = new Stream(stream.number, queueOf(key));
         streams.put(key, bound);
         return bound;
+    }
+
+    private boolean takesNewNumber(long now) {
+        if (streams.size() < Frame.STREAM_NUMBERS) {
+            return true;
+        }
+        Stream oldest = streams.values().iterator().next();
+        return streams.size() < numbers && (!oldest.asked.isEmpty() || now - oldest.usedNanos < STALE_NANOS);
     }
 
     /** A stream has a number for each format that it sends, and one order. */

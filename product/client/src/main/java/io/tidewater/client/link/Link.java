@@ -4,16 +4,18 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Transport;
 import io.tidewater.client.routing.Transport.Health;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of one connection. Calls have no timeout here: it is the connection that is watched. On the loop. */
@@ -21,8 +23,18 @@ final class Link implements Dialer.Receiver {
     /** Three missed keep-alives, and less than the other nodes need to replace a frozen owner. */
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long PING_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PING_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPLACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long SPARE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. */
+    private static final Duration GATHERING = Duration.ofMillis(Long.getLong("tidewater.gather", 20));
+
+    private static final int CROWD = 8;
+
+    /** Behind more rows than this, a late ping may show only that the client's own link is narrow. */
+    private static final int FEW_BYTES = 256 << 10;
 
     private final Links links;
     private final String address;
@@ -46,10 +58,12 @@ final class Link implements Dialer.Receiver {
 
     private boolean pinging = true;
     private boolean accepted;
-    private long storedSincePing;
-    private int largestAheadOfPing;
+    private boolean pingIsTelling;
+    private long usedNanos;
+    private boolean slow;
     private boolean silent;
     private boolean flushDue;
+    private boolean gathering;
     private boolean closed;
 
     Link(Links links, String address, Dialer dialer) {
@@ -58,23 +72,49 @@ final class Link implements Dialer.Receiver {
         this.pingNanos = links.loop.nanoTime();
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
         this.heardNanos = pingNanos + SILENT_NANOS;
-        this.pipe = dialer.dial(address, this);
+        this.pipe = dialer.dial(Transport.addressOf(address), this);
         names.add(address);
     }
 
     void send(Call<?> call, CompletableFuture<Reply> reply) {
-        long now = links.loop.nanoTime();
+        transmit(register(call, reply));
+    }
+
+    /** See {@link io.tidewater.client.routing.Lanes#ask}. */
+    Consumer<Call.Append> askForRoom(Call.Append stream, int bytes, Runnable granted, CompletableFuture<Reply> reply) {
+        Outgoing outgoing = register(stream, reply);
+        outgoing.onRoom = granted;
+        outgoing.awaitedBytes = bytes;
+        transmit(outgoing);
+        return append -> {
+            outgoing.call = append;
+            outgoing.onRoom = null;
+            transmit(outgoing);
+        };
+    }
+
+    private Outgoing register(Call<?> call, CompletableFuture<Reply> reply) {
+        usedNanos = links.loop.nanoTime();
         if (!isOwed()) {
-            heardNanos = now;
+            heardNanos = usedNanos;
         }
-        var outgoing = new Outgoing(nextId(), call, reply, now);
+        var outgoing = new Outgoing(nextId(), call, reply, usedNanos);
         unanswered.put(outgoing.id, outgoing);
         reply.whenComplete((value, thrown) -> {
             if (thrown != null) {
                 links.loop.execute(() -> cancel(outgoing));
             }
         });
-        transmit(outgoing);
+        return outgoing;
+    }
+
+    boolean isInUse() {
+        return credits != null && !silent && !isSpare();
+    }
+
+    /** Whether it has long carried nothing, or is still being opened for calls that have gone another way. */
+    boolean isSpare() {
+        return unanswered.isEmpty() && (credits == null || links.loop.nanoTime() - usedNanos >= SPARE_NANOS);
     }
 
     boolean isAdmitted() {
@@ -98,7 +138,7 @@ final class Link implements Dialer.Receiver {
         heardNanos = links.loop.nanoTime();
         if (silent && credits != null) {
             silent = false;
-            report(Health.UP);
+            report(slow ? Health.SLOW : Health.UP);
         }
     }
 
@@ -115,7 +155,6 @@ final class Link implements Dialer.Receiver {
                 if (answer.reply() instanceof Reply.Routes routes) {
                     links.admission().learned(routes);
                 }
-                storedSincePing += answer.reply() instanceof Reply.Appended ? Math.max(1, outgoing.rowBytes()) : 0;
                 credits.ended(outgoing);
                 outgoing.reply.complete(answer.reply());
             }
@@ -127,8 +166,9 @@ final class Link implements Dialer.Receiver {
                 credits.granted(outgoing);
             }
         } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
-            if (heardNanos - pingNanos < REPLACE_NANOS) {
-                endPatience();
+            if (slow && heardNanos - pingNanos < SLOW_NANOS) {
+                slow = false;
+                report(Health.UP);
             }
             pinging = false;
             pingNanos = heardNanos;
@@ -196,7 +236,7 @@ final class Link implements Dialer.Receiver {
             report(Health.SILENT);
         }
         if (pinging) {
-            replaceIfLate(now);
+            awaitPing(now);
         } else if (now - unanswered.values().iterator().next().madeNanos >= PING_AFTER_NANOS
                 && now - pingNanos >= PING_AFTER_NANOS) {
             ping();
@@ -204,41 +244,19 @@ final class Link implements Dialer.Receiver {
         return true;
     }
 
-    /**
-     * A ping waits behind all that was sent, so a late one shows a connection that crawls as well as one that is dead.
-     * Replacing it loses the batch that is on its way, so one batch gets ever longer to arrive on a link that is slow.
-     */
-    private void replaceIfLate(long now) {
-        int largest = largestBatch(outgoing -> true);
-        boolean midBatch =
-                credits != null && storedSincePing < Math.max(1, largest) && now - heardNanos < REPLACE_NANOS;
-        Links.Patience earned = links.patience.get(address);
-        long patience = midBatch && earned != null ? earned.nanos() : REPLACE_NANOS;
-        boolean queued = accepted && credits == null;
-        if (now - pingNanos >= (queued ? Dialer.LONGEST_QUEUE.toNanos() : patience)) {
-            if (midBatch) {
-                links.patience.put(address, new Links.Patience(2 * patience, largest));
-            }
+    /** A connection on which the node is heard is kept however late it is, since a new one would only add to the work. */
+    private void awaitPing(long now) {
+        boolean dead = credits == null
+                ? now - pingNanos >= (accepted ? Dialer.LONGEST_QUEUE.toNanos() : REPLACE_NANOS)
+                : now - pingNanos >= REPLACE_NANOS && now - heardNanos >= REPLACE_NANOS;
+        if (dead) {
             closed(new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
+        } else if (pingIsTelling && !slow && now - pingNanos >= SLOW_NANOS) {
+            slow = true;
+            if (!silent) {
+                report(Health.SLOW);
+            }
         }
-    }
-
-    /** A quick ping that left ahead of the slow batch says nothing about the time that it needs. */
-    private void endPatience() {
-        Links.Patience earned = links.patience.get(address);
-        if (earned != null
-                && (largestAheadOfPing >= earned.batchBytes()
-                        || largestBatch(outgoing -> true) < earned.batchBytes())) {
-            links.patience.remove(address);
-        }
-    }
-
-    private int largestBatch(Predicate<Outgoing> among) {
-        return unanswered.values().stream()
-                .filter(among)
-                .mapToInt(Outgoing::rowBytes)
-                .max()
-                .orElse(0);
     }
 
     private boolean isOwed() {
@@ -246,7 +264,10 @@ final class Link implements Dialer.Receiver {
     }
 
     private void greeted(Frame.Hello hello) {
-        credits = new Credits(hello.allowance(), this::write);
+        credits = new Credits(
+                hello.allowance(),
+                links.belongToNode() ? Frame.PEER_STREAM_NUMBERS : Frame.STREAM_NUMBERS,
+                this::write);
         heardNanos = links.loop.nanoTime();
         pinging = false;
         silent = false;
@@ -285,8 +306,11 @@ final class Link implements Dialer.Receiver {
 
     private void ping() {
         pinging = true;
-        storedSincePing = 0;
-        largestAheadOfPing = largestBatch(outgoing -> outgoing.queue == null);
+        pingIsTelling = unanswered.values().stream()
+                        .filter(outgoing -> outgoing.queue == null)
+                        .mapToLong(Outgoing::rowBytes)
+                        .sum()
+                <= FEW_BYTES;
         pingNanos = links.loop.nanoTime();
         write(new Frame.Ping(1));
         links.tickSoon();
@@ -302,10 +326,18 @@ final class Link implements Dialer.Receiver {
         }
     }
 
-    /** The frames of one turn of the loop leave together. */
+    /** The frames of one turn of the loop leave together. A relay gathers appends for longer, once it has many. */
     private void write(Frame frame) {
         pipe.write(frame);
-        if (!flushDue) {
+        if (frame instanceof Frame.Append && unanswered.size() >= CROWD && links.belongToNode()) {
+            if (!flushDue && !gathering) {
+                gathering = true;
+                links.loop.schedule(GATHERING, () -> {
+                    gathering = false;
+                    pipe.flush();
+                });
+            }
+        } else if (!flushDue) {
             flushDue = true;
             links.loop.execute(() -> {
                 flushDue = false;

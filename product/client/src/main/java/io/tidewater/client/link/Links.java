@@ -7,10 +7,9 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Admission;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.client.routing.Lanes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,13 +20,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to each node that is used, however late it answers. It has no I/O of its own. Thread-safe. */
-public final class Links implements Transport, AutoCloseable {
+public final class Links implements Lanes, AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(250);
 
     final Scheduler loop;
-
-    /** For each address whose last connection was replaced too soon to carry anything, how long the next may take. */
-    final Map<String, Patience> patience = new HashMap<>();
 
     private final Dialer dialer;
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
@@ -38,9 +34,6 @@ public final class Links implements Transport, AutoCloseable {
     private long tickDueNanos;
     private boolean ticking;
     private boolean closed;
-
-    /** The time allowed, and the size of the batch that did not get through in less. */
-    record Patience(long nanos, int batchBytes) {}
 
     public Links(Dialer dialer, Scheduler loop) {
         this.dialer = dialer;
@@ -53,7 +46,7 @@ public final class Links implements Transport, AutoCloseable {
         for (Call<?> call : calls) {
             CompletableFuture<Reply> reply = Futures.pending();
             replies.add(reply);
-            loop.execute(() -> send(address, call, reply));
+            loop.execute(() -> begin(address, call, reply));
         }
         CompletableFuture<List<Reply>> all =
                 replies.size() == 1 ? replies.get(0).thenApply(List::of) : Futures.all(replies);
@@ -63,6 +56,18 @@ public final class Links implements Transport, AutoCloseable {
             }
         });
         return all;
+    }
+
+    @Override
+    public void send(String address, Call.Append append, CompletableFuture<Reply> reply) {
+        begin(address, append, reply);
+    }
+
+    @Override
+    public Consumer<Call.Append> ask(
+            String address, Call.Append stream, int bytes, Runnable granted, CompletableFuture<Reply> reply) {
+        Link link = linkFor(address, reply);
+        return link == null ? append -> {} : link.askForRoom(stream, bytes, granted, reply);
     }
 
     @Override
@@ -80,6 +85,11 @@ public final class Links implements Transport, AutoCloseable {
         return lineage.runAt(address);
     }
 
+    /** The runs of enough members that one of them is likely to be alive. Call it on the loop. */
+    public List<String> someRuns() {
+        return lineage.members().stream().limit(8).map(lineage::runAt).toList();
+    }
+
     /** Drops every connection. Calls under way fail, with their outcome unknown, and so do later ones. */
     @Override
     public void close() {
@@ -89,19 +99,35 @@ public final class Links implements Transport, AutoCloseable {
         });
     }
 
-    private void send(String address, Call<?> call, CompletableFuture<Reply> reply) {
+    private void begin(String address, Call<?> call, CompletableFuture<Reply> reply) {
+        Link link = linkFor(address, reply);
+        try {
+            if (link != null) {
+                link.send(call, reply);
+            }
+        } catch (RuntimeException thrown) {
+            reply.completeExceptionally(TidewaterException.from(thrown));
+        }
+    }
+
+    /** Gives nothing if the call has ended, or has been failed here. */
+    private @Nullable Link linkFor(String address, CompletableFuture<Reply> reply) {
         if (closed) {
             reply.completeExceptionally(isClosed());
         } else if (!reply.isDone()) {
             try {
-                byAddress
-                        .computeIfAbsent(address, any -> new Link(this, address, dialer))
-                        .send(call, reply);
                 tickSoon();
+                return byAddress.computeIfAbsent(address, any -> new Link(this, address, dialer));
             } catch (RuntimeException thrown) {
                 reply.completeExceptionally(TidewaterException.from(thrown));
             }
         }
+        return null;
+    }
+
+    /** A node's connections stand, where a client keeps only those that it uses. */
+    boolean belongToNode() {
+        return !admission.equals(lineage);
     }
 
     /** A seed is often another name for a node, which should not get a second connection under its own. */
@@ -147,6 +173,18 @@ public final class Links implements Transport, AutoCloseable {
         for (Link link : new LinkedHashSet<>(byAddress.values())) {
             if (link.tick(now, stoodStill)) {
                 tickSoon();
+            }
+        }
+        if (byAddress.size() > 1 && !belongToNode()) {
+            closeSpares();
+        }
+    }
+
+    /** A node signs nothing for a connection that has been closed while it waited in the queue. */
+    private void closeSpares() {
+        if (byAddress.values().stream().anyMatch(Link::isInUse)) {
+            for (Link spare : byAddress.values().stream().filter(Link::isSpare).toList()) {
+                spare.closed(new TidewaterException(ErrorCode.UNAVAILABLE, "the connection was not needed"));
             }
         }
     }

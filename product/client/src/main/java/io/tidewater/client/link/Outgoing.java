@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
 /** A call on one connection that has no reply yet. */
 final class Outgoing {
     final int id;
-    final Call<?> call;
     final CompletableFuture<Reply> reply;
     final long madeNanos;
+    Call<?> call;
+
+    /** Set while the rows are elsewhere: what is run when there is room for them. */
+    @Nullable
+    Runnable onRoom;
+
+    int awaitedBytes;
 
     /** What it uses of the connection's allowance. */
     int unaskedBytes;

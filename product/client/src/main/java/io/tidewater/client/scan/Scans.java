@@ -237,26 +237,32 @@ public final class Scans {
         if (address == null) {
             return CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "no node is ready"));
         }
-        Download download = transport.download(address, path, request);
+        return router.wayTo(address).thenCompose(way -> download(path, request, way, opened));
+    }
+
+    private CompletableFuture<Void> download(
+            String path, ScanRequest request, Router.Way way, CompletableFuture<Download> opened) {
+        Download download = transport.download(way.address(), path, request);
         opened.whenComplete((value, thrown) -> {
             if (thrown != null) {
                 download.close();
             }
         });
-        checkLife(address, download);
+        checkLife(way, download);
         return download.accepted().thenRun(() -> opened.complete(download));
     }
 
-    private void checkLife(String address, Download download) {
+    private void checkLife(Router.Way way, Download download) {
         scheduler.schedule(LIFE_CHECK, () -> {
             if (download.arrived().isDone()) {
                 return;
             }
             askForRoutes(download.arrived()).whenComplete((routes, unanswered) -> {
-                if (unanswered != null || routes.nodes().contains(address)) {
-                    checkLife(address, download);
+                if (unanswered != null || routes.nodes().containsAll(way.servers())) {
+                    checkLife(way, download);
                 } else {
-                    download.fail(new TidewaterException(ErrorCode.UNAVAILABLE, address + " stopped during the scan"));
+                    download.fail(
+                            new TidewaterException(ErrorCode.UNAVAILABLE, way.address() + " stopped during the scan"));
                 }
             });
         });

@@ -201,18 +201,34 @@ class LinksTest {
     }
 
     @Test
-    void oneBatchGetsEverLongerOnASlowLinkButAConnectionThatCrawlsOnAfterItIsReplaced() {
-        List<Long> lives = new ArrayList<>();
-        for (int attempt = 0; attempt < 4; attempt++) {
-            lives.add(keepAlive(append("job", 1), false));
-        }
-        assertThat(lives).containsExactly(7L, 12L, 22L, 42L);
+    void aConnectionThatCrawlsIsCalledSlowAndKept() {
+        List<Health> told = new ArrayList<>();
+        links.watch((address, health) -> told.add(health));
+        var late = append("job", 1);
 
-        append("job", 1);
-        var behind = append("job", 1);
-        clock.runFor(Duration.ofSeconds(3));
-        socket().say(new Frame.Answer(1, new Reply.Appended(1)));
+        assertThat(keepAlive(late, false)).isEqualTo(600);
+        assertThat(told).containsExactly(Health.UP, Health.SLOW);
+        keepAlive(late, true);
 
-        assertThat(keepAlive(behind, false)).isLessThan(5);
+        assertThat(told).containsExactly(Health.UP, Health.SLOW, Health.UP);
+        assertThat(sockets).hasSize(1);
+    }
+
+    @Test
+    void roomIsAskedForRowsThatAreElsewhereAndTheyKeepTheirStreamsOrder() {
+        var stream = new Call.Append(
+                TableName.parse("web.clicks"), "t", 0, "job", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0]);
+        var granted = new CompletableFuture<Void>();
+        append("job", ALLOWANCE + 1);
+        var send = links.ask("a", stream, 7, () -> granted.complete(null), new CompletableFuture<>());
+        assertThat(socket().sent).last().isEqualTo(new Frame.Ask(2, 0, 7));
+
+        socket().say(new Frame.Go(2));
+        assertThat(granted).isDone();
+        send.accept(stream.withBatch(1, 2, null, new byte[7]));
+        assertThat(socket().appendsSent()).isEmpty();
+        socket().say(new Frame.Go(1));
+
+        assertThat(socket().appendsSent()).containsExactly(1, 2);
     }
 }

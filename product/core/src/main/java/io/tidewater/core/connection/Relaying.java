@@ -1,85 +1,66 @@
 package io.tidewater.core.connection;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Reply;
+import io.tidewater.api.cluster.Route;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.client.routing.Admission;
+import io.tidewater.client.routing.Lanes;
 import io.tidewater.client.routing.Transport;
-import io.tidewater.protocol.frame.Frame;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Passes a client's call on to its owner over a standing connection, which saves the client a handshake. It is sent
- * once and nothing is kept: whatever goes wrong, the client hears of it and decides. Thread-safe.
- */
-@SuppressWarnings("UndefinedEquals") // Futures are keys by identity.
+/** What the {@link Relay}s of a node's socket threads share: who owns what, and the waits there. Thread-safe. */
 public final class Relaying {
-    private final String address;
-    private final RouteFeed routes;
+    final String address;
+    final RouteFeed routes;
     private final Transport peers;
-    private final Set<String> silent = ConcurrentHashMap.newKeySet();
-    private final Map<CompletableFuture<Reply>, String> underWay = Collections.synchronizedMap(new LinkedHashMap<>());
+    private final Admission admission;
+    private final PeerWaits waits = new PeerWaits();
 
-    public Relaying(String address, RouteFeed routes, Transport peers) {
+    /** The successors that former owners have named, newest first. They hold until this node's own routes next change. */
+    private final List<Route> hints = new CopyOnWriteArrayList<>();
+
+    public Relaying(String address, RouteFeed routes, Transport peers, Admission admission) {
         this.address = address;
         this.routes = routes;
         this.peers = peers;
-        peers.watch(this::changed);
+        this.admission = admission;
+        routes.subscribe(hints::clear);
     }
 
-    /** An owner that is silent here may only be cut from this node, so the client is left to try it itself. */
-    public boolean isForAnother(Call<?> call) {
-        if (!Frame.isRelayed(call)) {
-            return false;
-        }
-        String owner = ownerOf(call);
-        return !owner.equals(address) && !silent.contains(owner);
+    /** The relay of one socket thread. Its appends stay on that thread, on which {@code lanes} must run. */
+    public Relay on(Scheduler loop, Lanes lanes) {
+        lanes.admitBy(admission);
+        return new Relay(this, loop, lanes, peers);
     }
 
-    /** This node, if none is known. */
-    public String ownerOf(Call<?> call) {
-        return Objects.requireNonNullElse(routes.ownerOf(((Call.Routed<?>) call).position()), address);
+    public PeerWaits waits() {
+        return waits;
     }
 
-    public CompletableFuture<Reply> passOn(Call<?> call) {
-        String owner = ownerOf(call);
-        CompletableFuture<List<Reply>> sent = peers.send(owner, List.of(call));
-        CompletableFuture<Reply> reply = sent.handle((replies, thrown) -> thrown == null
-                ? replies.getFirst()
-                : failure(String.valueOf(TidewaterException.from(thrown).getMessage())));
-        underWay.put(reply, owner);
-        reply.whenComplete((_, _) -> {
-            underWay.remove(reply);
-            sent.cancel(false);
-        });
-        return reply;
-    }
-
-    private void changed(String peer, Transport.Health health) {
-        if (health != Transport.Health.SILENT) {
-            silent.remove(peer);
-            return;
-        }
-        silent.add(peer);
-        Map<CompletableFuture<Reply>, String> calls;
-        synchronized (underWay) {
-            calls = new LinkedHashMap<>(underWay);
-        }
-        calls.forEach((reply, owner) -> {
-            if (owner.equals(peer)) {
-                reply.complete(failure(peer + " is silent"));
+    /** The route of a position that another node is believed to own. */
+    @Nullable
+    Route elsewhere(long position) {
+        if (!hints.isEmpty()) {
+            for (Route hint : hints) {
+                if (hint.contains(position)) {
+                    return hint;
+                }
             }
-        });
+        }
+        Route route = routes.routeAt(position);
+        return route == null || route.address() == null || address.equals(route.address()) ? null : route;
     }
 
-    private Reply failure(String why) {
-        return Reply.Failure.of(ErrorCode.UNAVAILABLE, address + " could not pass the call on: " + why);
+    /** A peer has said that it does not own the position, and perhaps who does. */
+    void movedTo(long position, @Nullable Route hint) {
+        hints.removeIf(older -> older.contains(position) && !older.equals(hint));
+        if (hint != null
+                && hint.address() != null
+                && !address.equals(hint.address())
+                && routes.current().nodes().contains(hint.address())
+                && !hints.contains(hint)) {
+            hints.addFirst(hint);
+        }
     }
 }

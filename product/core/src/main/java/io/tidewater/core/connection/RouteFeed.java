@@ -36,7 +36,7 @@ public final class RouteFeed {
         subscribers.add(onChange);
     }
 
-    public @Nullable String ownerOf(long position) {
+    public @Nullable Route routeAt(long position) {
         List<Route> routes = current.routes();
         int low = 0;
         for (int high = routes.size(); high - low > 1; ) {
@@ -47,6 +47,6 @@ public final class RouteFeed {
                 high = middle;
             }
         }
-        return routes.isEmpty() ? null : routes.get(low).address();
+        return routes.isEmpty() ? null : routes.get(low);
     }
 }

@@ -4,12 +4,18 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Sender;
+import io.tidewater.protocol.frame.Frame;
 import java.util.concurrent.CompletableFuture;
 
 /** What answers one connection's calls, with its sender's rights. Thread-safe. */
 public interface Service {
     /** Throws if the sender may not make this call, or if it is wrong in itself. */
     void check(Call<?> call);
+
+    /** How many streams the sender may bind. */
+    default int streamNumbers() {
+        return Frame.STREAM_NUMBERS;
+    }
 
     /** Starts a call that is no append. May throw. Cancelling the future abandons the call. */
     CompletableFuture<? extends Reply> answer(Call<?> call);

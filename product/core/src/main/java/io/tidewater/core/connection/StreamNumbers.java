@@ -114,9 +114,9 @@ final class StreamNumbers {
         };
     }
 
-    private static void requireValid(int number) {
-        if (number < 0 || number >= Frame.STREAM_NUMBERS) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "stream numbers end at " + Frame.STREAM_NUMBERS);
+    private void requireValid(int number) {
+        if (number < 0 || number >= service.streamNumbers()) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "stream numbers end at " + service.streamNumbers());
         }
     }
 
@@ -128,7 +128,7 @@ final class StreamNumbers {
 
     private void put(int number, Object value) {
         if (number >= bound.length) {
-            bound = Arrays.copyOf(bound, Math.min(Frame.STREAM_NUMBERS, 2 * number + 2));
+            bound = Arrays.copyOf(bound, Math.min(service.streamNumbers(), 2 * number + 2));
         }
         bytes += sizeOf(value) - sizeOf(bound[number]);
         close(bound[number]);

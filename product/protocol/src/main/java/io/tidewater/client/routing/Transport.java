@@ -22,9 +22,20 @@ public interface Transport {
     /** Replaces a client's way of telling its cluster's nodes from others. To be called before the first call. */
     default void admitBy(Admission admission) {}
 
+    /** Stands for an address wherever one is taken, and has a connection of its own. The first name is the address. */
+    static String nameOf(String address, int number) {
+        return number == 1 ? address : address + "#" + number;
+    }
+
+    static String addressOf(String name) {
+        return name.split("#", -1)[0];
+    }
+
     /** The state of the connection to one node. */
     enum Health {
         UP,
+        /** It is heard, but is late with a ping, which waits for no shard and no store. */
+        SLOW,
         /** It is open, and owes replies, but nothing comes. */
         SILENT,
         /** It has ended. */

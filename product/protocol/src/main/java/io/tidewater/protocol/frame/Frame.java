@@ -9,12 +9,12 @@ public sealed interface Frame {
     /** Stream numbers lie below this, which bounds what a node remembers for a connection. */
     int STREAM_NUMBERS = 1024;
 
-    /** Whether a node passes a client's call on to its owner. A writer is better off with a connection to the owner. */
+    /** The same on a node's connection, which carries the streams of thousands of jobs. */
+    int PEER_STREAM_NUMBERS = 32_768;
+
+    /** Whether a node passes a client's call on to its owner. */
     static boolean isRelayed(Call<?> call) {
-        return call instanceof Call.Routed
-                && !(call instanceof Call.Append
-                        || call instanceof Call.OpenStream
-                        || call instanceof Call.BetweenNodes);
+        return call instanceof Call.Routed && !(call instanceof Call.BetweenNodes);
     }
 
     /** {@code bytes} is its size as it came, or 0 if it was not read off a socket. */

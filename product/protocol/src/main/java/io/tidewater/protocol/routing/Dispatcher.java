@@ -1,8 +1,10 @@
 package io.tidewater.protocol.routing;
 
+import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.protocol.frame.Frame;
@@ -25,6 +27,10 @@ final class Dispatcher implements Transport.Watcher {
     /** Nothing is known of the first node that a client tries, so it gets less patience than any other, and only once. */
     private static final Duration FIRST_CONTACT = Duration.ofMillis(700);
 
+    /** The pauses between these add up to about 4 s, which outlasts a takeover. Then the relay itself is suspected. */
+    private static final int REFUSALS_THROUGH_A_RELAY = 6;
+
+    final Shortcuts shortcuts;
     private final Transport transport;
     private final Scheduler scheduler;
     private final Nodes nodes;
@@ -38,6 +44,9 @@ final class Dispatcher implements Transport.Watcher {
     /** Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call. */
     private final Map<String, Scheduler.Timer> resting = new HashMap<>();
 
+    /** Appends under way by a path that later ones would not take. Those wait, so that they do not overtake. */
+    private final Map<Long, Set<Pending>> onOldPaths = new HashMap<>();
+
     private boolean contactBegun;
 
     Dispatcher(Transport transport, Scheduler scheduler, Nodes nodes, boolean relayed) {
@@ -45,6 +54,7 @@ final class Dispatcher implements Transport.Watcher {
         this.scheduler = scheduler;
         this.nodes = nodes;
         this.relayed = relayed;
+        this.shortcuts = new Shortcuts(transport, scheduler, nodes);
         this.search = new RouteSearch(this, transport, scheduler, nodes);
     }
 
@@ -65,11 +75,13 @@ final class Dispatcher implements Transport.Watcher {
             });
         }
         contactBegun = true;
+        nodes.contacting(address);
     }
 
     void withdraw(Pending pending) {
         calls.remove(pending);
         pending.stop();
+        leaveOldPath(pending);
     }
 
     void failAll(TidewaterException cause) {
@@ -85,7 +97,7 @@ final class Dispatcher implements Transport.Watcher {
     @Override
     public void changed(String address, Transport.Health health) {
         nodes.changed(address, health);
-        if (health == Transport.Health.UP || health == Transport.Health.SILENT) {
+        if (health != Transport.Health.BROKEN && health != Transport.Health.UNREACHED) {
             reconsider(Duration.ZERO);
         }
     }
@@ -93,6 +105,9 @@ final class Dispatcher implements Transport.Watcher {
     @Override
     public void learned(@Nullable String greeter, Reply.Routes routes) {
         nodes.learn(routes.nodes());
+        if (greeter != null) {
+            nodes.greetedBy(greeter);
+        }
         if (table.learnAll(routes.routes())) {
             for (Pending pending : calls) {
                 // The node that has just said this passes these calls on by the same routes.
@@ -112,8 +127,12 @@ final class Dispatcher implements Transport.Watcher {
     }
 
     private boolean isStuck(Pending pending) {
+        String target = pending.target;
         return pending.position != Pending.ANYWHERE
-                && (pending.target == null || pending.misdirected || nodes.isTroubled(pending.target));
+                && (target == null
+                        || pending.misdirected
+                        || nodes.isTroubled(target)
+                        || (nodes.isLate(target) && !target.equals(pending.owner)));
     }
 
     @Nullable
@@ -126,34 +145,39 @@ final class Dispatcher implements Transport.Watcher {
     }
 
     private boolean mayBeRelayed(Pending pending) {
-        return pending.position == Pending.ANYWHERE || (relayed && !pending.straight && Frame.isRelayed(pending.call));
+        return pending.position == Pending.ANYWHERE || (relayed && Frame.isRelayed(pending.call));
     }
 
     /** A handshake costs more than all of a checkpoint's calls, so a connection that is there is the one to use. */
     private @Nullable String targetFor(Pending pending) {
         String owner = pending.owner;
         boolean straight = !mayBeRelayed(pending)
+                || (owner == null && pending.misdirected)
                 || (owner != null
-                        && (nodes.isConnected(owner) || (!nodes.hasConnection() && !nodes.isTroubled(owner))));
+                        && ((pending.isAppend() ? nodes.isEstablished(owner) : nodes.isConnected(owner))
+                                || (!nodes.hasAnyOpen() && nodes.isWorthTrying(owner))));
         return straight ? owner : nodes.choose(Set.of(), scheduler.random());
     }
 
     private void place(Pending pending) {
         pending.stop();
+        leaveOldPath(pending);
         if (pending.result.isDone()) {
             return;
         }
         noteOwner(pending);
         String target = targetFor(pending);
         pending.target = target;
-        if (target != null && !resting.containsKey(target)) {
+        if (target != null && !resting.containsKey(target) && !wouldOvertake(pending)) {
             contacting(target);
+            noteWrite(pending);
             var attempt = SecondCopy.ask(transport, scheduler, target, pending.call);
             pending.attempt = attempt;
             attempt.whenCompleteAsync(
                     (replies, thrown) -> {
                         if (attempt.equals(pending.attempt)) {
                             pending.attempt = null;
+                            leaveOldPath(pending);
                             ended(pending, target, replies, thrown);
                         }
                     },
@@ -164,6 +188,24 @@ final class Dispatcher implements Transport.Watcher {
         }
     }
 
+    private boolean wouldOvertake(Pending pending) {
+        return !onOldPaths.isEmpty() && pending.isAppend() && onOldPaths.containsKey(pending.position);
+    }
+
+    private void leaveOldPath(Pending pending) {
+        Set<Pending> others = onOldPaths.isEmpty() ? null : onOldPaths.get(pending.position);
+        if (others != null && others.remove(pending) && others.isEmpty()) {
+            // Not before those that wait are placed, or a new append could get ahead of them.
+            scheduler.execute(() -> reconsider(Duration.ZERO));
+        }
+    }
+
+    private void noteWrite(Pending pending) {
+        if (relayed && pending.owner != null && (pending.isAppend() || pending.call instanceof Call.OpenStream)) {
+            shortcuts.wrote(pending.owner, pending.call instanceof Call.Append append ? append.rows().length : 0);
+        }
+    }
+
     /** Returns whether it has changed. */
     private boolean noteOwner(Pending pending) {
         String owner = ownerOf(pending);
@@ -171,7 +213,6 @@ final class Dispatcher implements Transport.Watcher {
             return false;
         }
         pending.owner = owner;
-        pending.straight = false;
         pending.misdirected = false;
         return true;
     }
@@ -204,7 +245,6 @@ final class Dispatcher implements Transport.Watcher {
                     resting.remove(target);
                     reconsider(Duration.ZERO);
                 }));
-        pending.straight = false;
         report(pending, fault);
         place(pending);
     }
@@ -235,11 +275,18 @@ final class Dispatcher implements Transport.Watcher {
         }
         if (pending.position == Pending.ANYWHERE) {
             nodes.distrust(target);
-        } else if (target.equals(pending.owner)) {
+            return;
+        }
+        String owner = pending.owner;
+        Route hint = refusal.route();
+        boolean lasting = pending.refusals >= REFUSALS_THROUGH_A_RELAY;
+        // A relay names the owner that its client knows already if it cannot reach it.
+        if (relayed && owner != null && (lasting || (hint != null && owner.equals(hint.address())))) {
+            shortcuts.dial(owner);
+        }
+        if (lasting || owner == null || owner.equals(target)) {
             pending.misdirected = true;
             search.start();
-        } else {
-            pending.straight = true;
         }
     }
 
@@ -250,6 +297,7 @@ final class Dispatcher implements Transport.Watcher {
 
     /** Places the calls again that have a new owner, after {@code delay}, and those that need wait no longer. */
     private void reconsider(Duration delay) {
+        onOldPaths.clear();
         for (Pending pending : List.copyOf(calls)) {
             String target = pending.target;
             boolean underWay = pending.attempt != null;
@@ -264,21 +312,45 @@ final class Dispatcher implements Transport.Watcher {
                 }
             } else if (!underWay && pending.pause == null) {
                 place(pending);
-            } else if (underWay && target != null && nodes.isSilent(target)) {
-                leaveIfFree(pending, target);
+            } else if (underWay && target != null) {
+                reconsiderPath(pending, target);
             }
         }
     }
 
-    /** A silent owner may only be slow, and keeps its calls until another is known. Any other node is left. */
-    private void leaveIfFree(Pending pending, String silent) {
-        String other = silent.equals(pending.owner) ? null : targetFor(pending);
-        if (other != null && !nodes.isTroubled(other)) {
-            report(pending, new TidewaterException(ErrorCode.UNAVAILABLE, silent + " is silent"));
-            place(pending);
-        } else {
+    private void reconsiderPath(Pending pending, String target) {
+        String better = targetFor(pending);
+        if (better != null && !better.equals(target)) {
+            if (isWorthMoving(pending, target, better)) {
+                if (nodes.isLate(target)) {
+                    pending.copied |= pending.isAppend() && nodes.isEstablished(target);
+                    String how = nodes.isSilent(target) ? " is silent" : " is slow";
+                    report(pending, new TidewaterException(ErrorCode.UNAVAILABLE, target + how));
+                }
+                place(pending);
+                return;
+            } else if (pending.isAppend()) {
+                onOldPaths
+                        .computeIfAbsent(pending.position, any -> new HashSet<>())
+                        .add(pending);
+            }
+        }
+        if (isStuck(pending)) {
             search.start();
         }
+    }
+
+    /** A late owner keeps its calls until another is known. A late relay is left, by rows only for a node that is heard. */
+    private boolean isWorthMoving(Pending pending, String from, String to) {
+        boolean heard = nodes.isConnected(to) && !nodes.isLate(to);
+        boolean hopeful = nodes.isSilent(from) && !nodes.isTroubled(to);
+        if (!nodes.isEstablished(from)) {
+            return heard || hopeful;
+        }
+        return nodes.isLate(from)
+                && !from.equals(pending.owner)
+                && !pending.copied
+                && (heard || (hopeful && !pending.isAppend()));
     }
 
     private void fail(Pending pending, TidewaterException cause) {

@@ -2,10 +2,13 @@ package io.tidewater.protocol.routing;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.client.routing.Transport;
 import io.tidewater.client.routing.Transport.Health;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,24 +16,49 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The addresses that a router knows, and how each has behaved lately. */
+/** The addresses that a router knows, how each has behaved lately, and which it may dial. */
 final class Nodes {
+    /** How many connections one load balancer is asked for, in search of a node that works. */
+    private static final int NAMES_OF_A_DOOR = 3;
+
+    private static final int TROUBLED = 6;
+
     private final List<String> seeds;
+
+    /** Pays for each dial that is made while another connection is open. A node, which needs every owner, has none. */
+    private final @Nullable Ration dials;
+
+    /** The seeds at which a node of another name has answered: load balancers, or second names. */
+    private final Set<String> doors = new LinkedHashSet<>();
+
+    /** The dials that are neither answered nor late, and whether each was paid for. */
+    private final Map<String, Boolean> dialling = new LinkedHashMap<>();
+
+    /** Owners that are being dialled in the background, for which no call waits. */
+    private final Set<String> shortcuts = new HashSet<>();
+
+    /** Those that have said hello, silent or not. */
+    private final Set<String> established = new HashSet<>();
+
+    private final Set<String> slow = new HashSet<>();
     private final Set<String> connected = new LinkedHashSet<>();
-    private final Set<String> silent = new HashSet<>();
+    private final Set<String> silent = new LinkedHashSet<>();
     private final Map<String, Integer> failuresInARow = new HashMap<>();
     private final Set<String> refusing = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
     private List<String> live = List.of();
     private @Nullable String favourite;
     private boolean everAnswered;
+    private boolean reachedANode;
+    private int nodesMissed;
     private String lastFault = "";
 
-    Nodes(List<String> seeds) {
+    Nodes(List<String> seeds, @Nullable Ration dials) {
         if (seeds.isEmpty()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "at least one node's URL is needed");
         }
         this.seeds = List.copyOf(seeds);
+        this.dials = dials;
     }
 
     List<String> seeds() {
@@ -48,26 +76,107 @@ final class Nodes {
         return gone.contains(address);
     }
 
+    List<String> live() {
+        return live;
+    }
+
+    boolean hasFewSeeds() {
+        return 2 * seeds.size() <= live.size();
+    }
+
+    /** The name that was dialled has said hello, and the live nodes have just been learned from it. */
+    void greetedBy(String name) {
+        String address = Transport.addressOf(name);
+        if (seeds.contains(address) && !live.contains(address) && !gone.contains(address)) {
+            doors.add(address);
+        } else {
+            reachedANode = true;
+        }
+    }
+
+    /** The best load balancer, as long as no node has been reached without one. */
+    @Nullable
+    String onlyWayIn() {
+        return reachedANode
+                ? null
+                : doors.stream().min(Comparator.comparingInt(this::risk)).orElse(null);
+    }
+
+    @Nullable
+    String anyUnopened() {
+        return live.stream().filter(node -> !isOpen(node)).findFirst().orElse(null);
+    }
+
+    /** Something is sent to the address, which dials it unless it is open. */
+    void contacting(String address) {
+        if (!isOpen(address)) {
+            dialling.put(address, dials != null && hasAnyOpen() && dials.take());
+        }
+    }
+
+    void beginShortcut(String owner) {
+        shortcuts.add(owner);
+    }
+
+    boolean endShortcut(String owner) {
+        return shortcuts.remove(owner);
+    }
+
+    /** A new connection was made for a reason, so it becomes the relay. */
     void changed(String address, Health health) {
         connected.remove(address);
         silent.remove(address);
-        if (health == Health.UP) {
-            connected.add(address);
-            everAnswered = true;
-        } else if (health == Health.SILENT) {
-            silent.add(address);
+        slow.remove(address);
+        switch (health) {
+            case UP, SLOW -> {
+                connected.add(address);
+                shortcuts.remove(address);
+                everAnswered = true;
+                if (health == Health.SLOW) {
+                    slow.add(address);
+                }
+                if (established.add(address)) {
+                    favourite = address;
+                    nodesMissed = 0;
+                }
+            }
+            case SILENT -> silent.add(address);
+            case BROKEN, UNREACHED -> closed(address);
         }
+        if (dialling.remove(address) != null && health == Health.SILENT) {
+            missed(address);
+        }
+    }
+
+    /** A dial that is turned away at once has cost no handshake. */
+    private void closed(String address) {
+        established.remove(address);
+        Boolean paid = dialling.remove(address);
+        if (paid != null) {
+            missed(address);
+            if (paid && dials != null) {
+                dials.giveBack();
+            }
+        }
+    }
+
+    private void missed(String address) {
+        nodesMissed += live.contains(address) ? 1 : 0;
     }
 
     /** Only a reply clears a node's failures, or one that greets and then drops each call would get no pause. */
     void answered(String address) {
         everAnswered = true;
+        dialling.remove(address);
         failuresInARow.remove(address);
         refusing.remove(address);
     }
 
     /** Returns how many times in a row the node has now failed. */
     int failed(String address, TidewaterException fault) {
+        if (dialling.containsKey(address)) {
+            closed(address);
+        }
         lastFault = String.valueOf(fault.getMessage());
         return failuresInARow.merge(address, 1, Integer::sum);
     }
@@ -89,6 +198,36 @@ final class Nodes {
         return connected.contains(address);
     }
 
+    boolean isEstablished(String address) {
+        return established.contains(address);
+    }
+
+    /** Whether a call can be sent there without a dial. */
+    boolean isOpen(String address) {
+        return established.contains(address)
+                || silent.contains(address)
+                || dialling.containsKey(address)
+                || shortcuts.contains(address);
+    }
+
+    boolean hasAnyOpen() {
+        return !established.isEmpty() || !dialling.isEmpty() || !shortcuts.containsAll(silent);
+    }
+
+    /** Whether a first connection may as well go to this owner. */
+    boolean isWorthTrying(String owner) {
+        return !isTroubled(owner) && !isOpen(owner) && !isBehindDoors();
+    }
+
+    /** The connections that cannot free a stuck call. Through a load balancer each has two names, so none is a new one. */
+    Set<String> exhausted() {
+        return isBehindDoors() ? established : slow;
+    }
+
+    boolean isLate(String address) {
+        return silent.contains(address) || slow.contains(address);
+    }
+
     boolean hasConnection() {
         return !connected.isEmpty();
     }
@@ -107,23 +246,63 @@ final class Nodes {
      */
     @Nullable
     String choose(Set<String> avoided, RandomGenerator random) {
+        if (favourite != null && avoided.isEmpty() && risk(favourite) == 0) {
+            return favourite;
+        }
         var candidates = new LinkedHashSet<>(connected);
-        candidates.addAll(live);
-        candidates.addAll(seeds);
-        candidates.removeAll(avoided);
+        candidates.addAll(dialling.keySet());
+        candidates.addAll(silent);
+        if (mayDial()) {
+            candidates.addAll(live);
+            candidates.addAll(seeds);
+            (live.isEmpty() && seeds.size() == 1 ? seeds : doors).forEach(door -> addNamesOf(door, candidates));
+        }
+        candidates.removeIf(address -> shortcuts.contains(address) && !seeds.contains(address));
+        // A load balancer that is dialled again may lead to another node.
+        candidates.removeIf(address ->
+                avoided.contains(address) && (isOpen(address) || !isBehindDoors() || !doors.contains(address)));
         int least = candidates.stream().mapToInt(this::risk).min().orElse(0);
         List<String> best = new ArrayList<>(candidates);
         best.removeIf(address -> risk(address) > least);
-        if (!best.isEmpty() && !best.contains(favourite)) {
-            favourite = best.get(random.nextInt(best.size()));
+        if (best.isEmpty()) {
+            return null;
         }
-        return best.isEmpty() ? null : favourite;
+        String chosen = best.contains(favourite) ? favourite : best.get(random.nextInt(best.size()));
+        if (avoided.isEmpty() || !connected.contains(favourite)) {
+            favourite = chosen;
+        }
+        return chosen;
     }
 
-    private int risk(String address) {
-        if (isTroubled(address) || refusing.contains(address)) {
-            return 3 + failuresInARow.getOrDefault(address, 0);
+    /** A client that is still heard leaves most of its dials for the time when it is not. */
+    private boolean mayDial() {
+        return dials == null || !hasAnyOpen() || (connected.isEmpty() ? dials.hasAny() : dials.isFull());
+    }
+
+    private void addNamesOf(String door, Set<String> candidates) {
+        for (int number = 1; number < NAMES_OF_A_DOOR && isOpen(Transport.nameOf(door, number)); number++) {
+            candidates.add(Transport.nameOf(door, number + 1));
         }
-        return connected.contains(address) ? 0 : live.contains(address) ? 1 : 2;
+    }
+
+    private boolean isBehindDoors() {
+        return !reachedANode && !doors.isEmpty();
+    }
+
+    /** Behind a load balancer, all the nodes' own addresses together get as many tries as it does. */
+    private int risk(String address) {
+        int failures = failuresInARow.getOrDefault(address, 0);
+        if (silent.contains(address) || refusing.contains(address)) {
+            return TROUBLED + failures;
+        } else if (connected.contains(address)) {
+            return slow.contains(address) ? 1 : 0;
+        } else if (dialling.containsKey(address) && (failures == 0 || isBehindDoors())) {
+            return 2;
+        } else if (isBehindDoors()) {
+            return doors.contains(Transport.addressOf(address))
+                    ? TROUBLED - 2 + failures
+                    : TROUBLED + failures + (seeds.contains(address) ? -1 : nodesMissed);
+        }
+        return failures > 0 ? TROUBLED + failures : live.contains(address) ? 3 : 4;
     }
 }

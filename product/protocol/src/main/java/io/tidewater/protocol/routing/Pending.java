@@ -34,16 +34,20 @@ final class Pending {
     Scheduler.@Nullable Timer pause;
     int refusals;
 
-    /** Another node could not get it through to this owner. */
-    boolean straight;
+    /** Its rows have been sent a second time because a relay was late, which happens only once. */
+    boolean copied;
 
-    /** This owner has refused it in a way that suggests that there is another. */
+    /** It has been refused in a way that suggests that another node knows better. */
     boolean misdirected;
 
     Pending(Call<?> call, Consumer<TidewaterException> onRetry) {
         this.onRetry = onRetry;
         this.call = call;
         this.position = call instanceof Call.Routed<?> routed ? routed.position() : ANYWHERE;
+    }
+
+    boolean isAppend() {
+        return call instanceof Call.Append;
     }
 
     /** Ends its attempt or its pause. */

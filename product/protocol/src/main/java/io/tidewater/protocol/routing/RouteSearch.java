@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 final class RouteSearch {
     private static final Backoff SPACING = new Backoff(1_000, 30_000);
-    private static final Call.GetRoutes ROUTES = new Call.GetRoutes(List.of(), 0);
+    static final Call.GetRoutes ROUTES = new Call.GetRoutes(List.of(), 0);
 
     private final Dispatcher dispatcher;
     private final Transport transport;
@@ -73,6 +73,7 @@ final class RouteSearch {
             return;
         }
         Set<String> avoided = new HashSet<>(asked);
+        avoided.addAll(nodes.exhausted());
         stuck.stream().filter(Objects::nonNull).forEach(avoided::add);
         String address = nodes.choose(avoided, scheduler.random());
         if (address == null) {

@@ -47,7 +47,8 @@ public final class Router implements Caller, AutoCloseable {
     public Router(List<String> seeds, Transport transport, Scheduler scheduler, RouterOptions options) {
         this.scheduler = scheduler;
         this.options = options;
-        this.nodes = new Nodes(seeds);
+        this.nodes =
+                new Nodes(seeds, options.relayed() ? new Ration(3, Duration.ofSeconds(20), scheduler::nanoTime) : null);
         this.dispatcher = new Dispatcher(transport, scheduler, nodes, options.relayed());
         transport.watch(new Transport.Watcher() {
             @Override
@@ -76,6 +77,14 @@ public final class Router implements Caller, AutoCloseable {
     /** The owner by the routes that nodes have already sent, if they name one. Call it on the scheduler. */
     public @Nullable String knownOwnerOf(long position) {
         return dispatcher.knownOwnerOf(position);
+    }
+
+    /** An address for a plain request, and the nodes that may serve it there. */
+    public record Way(String address, List<String> servers) {}
+
+    /** Where to send a plain request that is best served by this node, which may be out of reach. Call it on the scheduler. */
+    public CompletableFuture<Way> wayTo(String node) {
+        return dispatcher.shortcuts.wayTo(node);
     }
 
     /** Takes in routes that were learned in some other way. */

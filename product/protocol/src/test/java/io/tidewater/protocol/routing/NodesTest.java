@@ -16,7 +16,7 @@ class NodesTest {
 
     @Test
     void aClientKeepsToOneNode() {
-        var nodes = new Nodes(thirty);
+        var nodes = new Nodes(thirty, null);
 
         assertThat(Stream.generate(() -> nodes.choose(Set.of(), random))
                         .limit(100)
@@ -26,7 +26,7 @@ class NodesTest {
 
     @Test
     void aCrowdSpreadsOverAllNodes() {
-        assertThat(Stream.generate(() -> new Nodes(thirty).choose(Set.of(), random))
+        assertThat(Stream.generate(() -> new Nodes(thirty, null).choose(Set.of(), random))
                         .limit(1000)
                         .distinct())
                 .hasSize(30);

@@ -10,6 +10,9 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.HostAndPort;
 import java.net.InetAddress;
 import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Decides who sent a request. */
 public interface Gate {
@@ -17,12 +20,17 @@ public interface Gate {
     Grant admit(HttpServerRequest request);
 
     /** The same, but turns away a request that is meant for another process at this address. */
-    default Gate onlyForRun(String run) {
+    default Gate onlyForRun(String run, Supplier<List<String>> liveRuns) {
         return request -> {
             String meant = request.getHeader(HttpTransport.RUN_HEADER);
             if (meant != null && !meant.equals(run)) {
                 throw new TidewaterException(
                         ErrorCode.UNAVAILABLE, "another process than the one that was meant is now at this address");
+            }
+            String known = request.getHeader(HttpTransport.RUNS_HEADER);
+            if (known != null && Collections.disjoint(List.of(known.split(",", -1)), liveRuns.get())) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "this node knows none of the processes that its client knows");
             }
             return admit(request);
         };

@@ -46,7 +46,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     private @Nullable Session session;
     private Grant grant = Grant.NOTHING;
-    private boolean used;
+    private long heardNanos = System.nanoTime();
     private int waiting;
 
     ClientSocket(FrameCodec codec, Sessions.Port port, Function<Pipe, Session> opener) {
@@ -72,7 +72,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     @Override
     protected void read(ByteBuffer bytes) {
-        used = true;
+        heardNanos = System.nanoTime();
         session().beginRead();
         try {
             reader.feed(bytes);
@@ -211,10 +211,13 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     @Override
-    public boolean hasBeenIdle() {
-        boolean idle = !used && session().isIdle();
-        used = false;
-        return idle;
+    public boolean isIdle() {
+        return session().isIdle();
+    }
+
+    @Override
+    public Duration quietFor() {
+        return Duration.ofNanos(System.nanoTime() - heardNanos);
     }
 
     private Session session() {

@@ -5,6 +5,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.http.FramePipe;
 import io.tidewater.client.http.LoopScheduler;
+import io.tidewater.core.connection.Relay;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.protocol.frame.FrameCodec;
@@ -13,6 +14,7 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/connect}, which becomes a client's or a peer's connection. */
@@ -24,14 +26,18 @@ public final class ConnectApi {
 
     private final Services services;
     private final Sessions.Port port;
-    private final Map<EventLoop, Sessions> byLoop = new ConcurrentHashMap<>();
+    private final Function<LoopScheduler, Relay> relays;
+    private final Map<EventLoop, OfLoop> byLoop = new ConcurrentHashMap<>();
+
+    private record OfLoop(Sessions sessions, Relay relay) {}
 
     public interface Services {
-        /** With {@code direct}, a call for another node's shard is answered {@code moved}. A node gives its address as {@code peer}. */
-        Service serviceFor(Grant grant, boolean direct, @Nullable String peer);
+        /** Without a relay, a call for another node's shard is answered {@code moved}. A node gives its address as {@code peer}. */
+        Service serviceFor(Grant grant, @Nullable Relay relay, @Nullable String peer);
     }
 
-    public ConnectApi(Services services, Sessions.Port port) {
+    public ConnectApi(Services services, Sessions.Port port, Function<LoopScheduler, Relay> relays) {
+        this.relays = relays;
         this.services = services;
         this.port = port;
     }
@@ -50,11 +56,15 @@ public final class ConnectApi {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "encoding must be cbor or json");
         }
         boolean direct = CallsApi.isDirect(exchange);
-        var service = services.serviceFor(exchange.grant(), direct, peer);
-        exchange.upgrade(loop -> new ClientSocket(
-                codec,
-                port,
-                pipe -> byLoop.computeIfAbsent(loop, _ -> new Sessions(port, new LoopScheduler(loop)))
-                        .open(pipe, service, !direct)));
+        Grant grant = exchange.grant();
+        exchange.upgrade(loop -> new ClientSocket(codec, port, pipe -> {
+            OfLoop shared = byLoop.computeIfAbsent(loop, this::equip);
+            return shared.sessions.open(pipe, services.serviceFor(grant, direct ? null : shared.relay, peer), !direct);
+        }));
+    }
+
+    private OfLoop equip(EventLoop loop) {
+        var scheduler = new LoopScheduler(loop);
+        return new OfLoop(new Sessions(port, scheduler), relays.apply(scheduler));
     }
 }

@@ -1,14 +1,18 @@
 package io.tidewater.server.calls;
 
+import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.Relay;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.formats.RowConverter;
+import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Requester;
 import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;
@@ -59,8 +63,8 @@ public final class Gateway {
         };
     }
 
-    /** Answers the calls of one connection. With {@code direct} none is passed on to another node. */
-    public Service serviceFor(Grant grant, boolean direct, @Nullable String peer) {
+    /** Answers the calls of one connection. Without a relay none is passed on to another node. */
+    public Service serviceFor(Grant grant, @Nullable Relay relay, @Nullable String peer) {
         return new Service() {
             @Override
             public void check(Call<?> call) {
@@ -77,20 +81,29 @@ public final class Gateway {
             public Runnable prepare(Binding binding, Call.Append append, Sender sender) {
                 checkPeer(append);
                 CallRules.checkBatch(append);
+                Route route = relay == null ? null : relay.routeOf(binding.position());
+                if (relay != null && route != null) {
+                    return () -> relay.pass(route, binding.position(), append, sender);
+                }
                 return node.prepare(binding, append, latencies.observeAppend(sender));
             }
 
             @Override
             public CompletableFuture<? extends Reply> answer(Call<?> call) {
                 checkPeer(call);
-                if (direct || isPartialListing(call, grant) || !node.relaying().isForAnother(call)) {
+                Route route = relay == null || isPartialListing(call, grant) ? null : relay.routeOf(call);
+                if (relay == null || route == null) {
                     return submit(call, grant, true);
                 }
                 check(call);
-                return describes.send(
-                        call,
-                        node.relaying().ownerOf(call),
-                        () -> node.relaying().passOn(call));
+                return describes.send(call, route, () -> relay.pass(route, call));
+            }
+
+            @Override
+            public int streamNumbers() {
+                return peer != null && grant.allows(Role.NODE, Grant.EVERYWHERE)
+                        ? Frame.PEER_STREAM_NUMBERS
+                        : Frame.STREAM_NUMBERS;
             }
 
             private void checkPeer(Call<?> call) {

@@ -5,11 +5,17 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.tidewater.protocol.routing.Ration;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,6 +26,9 @@ import java.util.function.Consumer;
  * Keeps connections below a limit, because a node out of descriptors also loses its store, its cache and its peers. At
  * the limit a new connection displaces the one that has been idle longest, or is closed if none is. While the event
  * loops are too far behind to do that, new connections wait in the kernel's queue.
+ *
+ * <p>A client that is at work would come straight back, for another handshake. So those are displaced only at a slow pace,
+ * which still gives every job and peer its turn, and other newcomers are closed before they have cost one.
  */
 public final class Connections {
     /** For the store's sockets, cached packs, links to peers, and connections that have yet to displace one. */
@@ -27,12 +36,29 @@ public final class Connections {
 
     private static final int MOST_OVER_LIMIT = 64;
 
+    /** A newcomer costs a bounded search, however many connections are busy. */
+    private static final int MOST_LOOKED_AT = 256;
+
+    private static final Duration AT_WORK = Duration.ofSeconds(20);
+
+    /** With a handshake of 1.4 ms, this costs each event loop 3% of a core. */
+    private static final Duration BETWEEN_TURNS = Duration.ofMillis(50);
+
+    /** When the connection's handshake was queued. */
+    static final AttributeKey<Long> SHAKING_HANDS = AttributeKey.valueOf("shaking hands");
+
     private final int limit;
+    private final Duration betweenTurns;
     private final AtomicInteger open = new AtomicInteger();
 
     private final LongAdder shed = new LongAdder();
 
     public Connections(int limit) {
+        this(limit, BETWEEN_TURNS);
+    }
+
+    public Connections(int limit, Duration betweenTurns) {
+        this.betweenTurns = betweenTurns;
         this.limit = limit;
     }
 
@@ -89,13 +115,17 @@ public final class Connections {
         /** Those that may be closed, the one that was used longest ago first. */
         private final SequencedMap<HttpConnection, Candidate> candidates = new LinkedHashMap<>();
 
-        private record Candidate(BooleanSupplier idle, Runnable close) {}
+        private final Ration turns = new Ration(1, betweenTurns, System::nanoTime);
+
+        private record Candidate(BooleanSupplier idle, BooleanSupplier atWork, Runnable close) {}
 
         void opened(HttpConnection connection) {
-            candidates.put(connection, new Candidate(() -> true, connection::close));
+            Attribute<Long> began = ((ConnectionBase) connection).channel().attr(SHAKING_HANDS);
+            BooleanSupplier atWork = () -> began.get() != null && System.nanoTime() - began.get() < AT_WORK.toNanos();
+            candidates.put(connection, new Candidate(() -> true, atWork, connection::close));
             connection.closeHandler(_ -> candidates.remove(connection));
             if (open.get() > limit) {
-                shedOne();
+                shedOneFor(connection);
             }
         }
 
@@ -104,24 +134,35 @@ public final class Connections {
             HttpConnection connection = request.connection();
             if (candidates.remove(connection) != null && !byPeer) {
                 HttpServerResponse response = request.response();
-                candidates.put(connection, new Candidate(response::ended, connection::close));
+                candidates.put(connection, new Candidate(response::ended, () -> false, connection::close));
             }
         }
 
         void upgraded(HttpConnection connection, Channel channel, Upgraded socket) {
-            candidates.replace(connection, new Candidate(socket::hasBeenIdle, socket::close));
+            candidates.replace(
+                    connection,
+                    new Candidate(socket::isIdle, () -> socket.quietFor().compareTo(AT_WORK) < 0, socket::close));
             channel.closeFuture().addListener(_ -> candidates.remove(connection));
         }
 
-        /** It ends at the newcomer, if not before. */
-        private void shedOne() {
-            var first = candidates.pollFirstEntry();
-            while (!first.getValue().idle().getAsBoolean()) {
-                candidates.put(first.getKey(), first.getValue());
-                first = candidates.pollFirstEntry();
-            }
+        private void shedOneFor(HttpConnection newcomer) {
             shed.increment();
-            first.getValue().close().run();
+            Objects.requireNonNull(candidates.remove(choose(newcomer))).close().run();
+        }
+
+        private HttpConnection choose(HttpConnection newcomer) {
+            HttpConnection atWork = null;
+            for (int left = Math.min(MOST_LOOKED_AT, candidates.size() - 1); left > 0; left--) {
+                var first = candidates.pollFirstEntry();
+                candidates.put(first.getKey(), first.getValue());
+                if (first.getValue().idle().getAsBoolean()) {
+                    if (!first.getValue().atWork().getAsBoolean()) {
+                        return first.getKey();
+                    }
+                    atWork = atWork == null ? first.getKey() : atWork;
+                }
+            }
+            return atWork != null && turns.take() ? atWork : newcomer;
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.handler.codec.TooLongFrameException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -55,6 +56,7 @@ public final class HttpListener implements AutoCloseable {
     /** By path prefix. Made before the port opens, or waiting clients would have every event loop set up the JSON writer at once. */
     private final Map<String, Answer> whileStarting = new LinkedHashMap<>();
 
+    private final PortTransport transport;
     private final Vertx vertx;
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
     private final List<Executor> queues = new CopyOnWriteArrayList<>();
@@ -72,8 +74,9 @@ public final class HttpListener implements AutoCloseable {
             whileStarting.put(dialect.pathPrefix(), dialect.refusal().apply(STARTING));
         }
         whileStarting.put("", Endpoint.plainRefusal(STARTING));
+        transport = new PortTransport(connections, this::equip, this::callsUnderWay);
         vertx = Vertx.builder()
-                .withTransport(new PortTransport(connections, this::equip, this::callsUnderWay))
+                .withTransport(transport)
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(eventLoops)
                         .setFileSystemOptions(new FileSystemOptions()
@@ -110,6 +113,11 @@ public final class HttpListener implements AutoCloseable {
 
     public int port() {
         return servers.getFirst().actualPort();
+    }
+
+    /** Makes sockets that the port's event loops can run. */
+    public ChannelFactory<? extends Channel> channels() {
+        return transport.channelFactory(false);
     }
 
     /** Refuses a certificate with which nobody could reach this port at that URL. */

@@ -217,6 +217,7 @@ final class PortTls implements AutoCloseable {
                 int length = RECORD_HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
                 if (in.readableBytes() >= length) {
                     handedOver = true;
+                    context.channel().attr(Connections.SHAKING_HANDS).set(System.nanoTime());
                     handOver(context, ByteBufUtil.getBytes(in.readSlice(length)));
                 }
             }

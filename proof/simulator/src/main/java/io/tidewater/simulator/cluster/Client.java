@@ -29,6 +29,7 @@ import io.tidewater.simulator.lake.ToyBlocks;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
 import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.World;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
@@ -58,10 +59,20 @@ public final class Client {
     public record SavedTicket(Ticket ticket, long began, long sealed) {}
 
     public Client(Cluster cluster, String name) {
+        this(cluster, name, cluster.addresses());
+    }
+
+    /** A client that can reach no node but through the load balancer. */
+    public static Client behindBalancer(Cluster cluster, String name) {
+        cluster.network().wallOut(name);
+        return new Client(cluster, name, List.of(Network.BALANCER));
+    }
+
+    public Client(Cluster cluster, String name, List<String> urls) {
         world = cluster.world();
         auditors = cluster.auditors();
         host = new Host(world, name);
-        router = new Router(cluster.addresses(), cluster.network().seenFrom(host), host);
+        router = new Router(urls, cluster.network().seenFrom(host), host);
         tables = new Tables(router, host);
         checkpoints = new Checkpoints(router, host);
         store = new RetryingStore(cluster.store().seenFrom(host), host);

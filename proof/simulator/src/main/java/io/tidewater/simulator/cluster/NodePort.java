@@ -1,9 +1,11 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.Relay;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
@@ -25,6 +27,7 @@ final class NodePort implements Network.Port {
     private final Scheduler sockets;
     private final Node node;
     private final Sessions.Port port;
+    private final Relay relay;
     private @Nullable Sessions sessions;
 
     NodePort(Cluster cluster, Host host, Scheduler sockets, Node node, Executor bulk) {
@@ -32,6 +35,7 @@ final class NodePort implements Network.Port {
         this.host = host;
         this.sockets = sockets;
         this.node = node;
+        this.relay = node.relaying().on(sockets, network.lanesOf(host, sockets));
         this.port = new Sessions.Port(
                 host.name(),
                 node.routes(),
@@ -60,13 +64,19 @@ final class NodePort implements Network.Port {
             @Override
             public CompletableFuture<? extends Reply> answer(Call<?> call) {
                 network.arrived(sender, host, call);
-                return !direct && node.relaying().isForAnother(call)
-                        ? node.relaying().passOn(call)
-                        : network.answer(host, call, node::handle);
+                Route route = direct ? null : relay.routeOf(call);
+                return route != null ? relay.pass(route, call) : network.answer(host, call, node::handle);
             }
 
             @Override
             public Runnable prepare(Binding binding, Call.Append append, Sender waiting) {
+                Route route = direct ? null : relay.routeOf(binding.position());
+                if (route != null) {
+                    return () -> {
+                        network.passedOn(sender, host, append);
+                        relay.pass(route, binding.position(), append, waiting);
+                    };
+                }
                 CompletableFuture<Reply> observed = Futures.pending();
                 Runnable start = node.prepare(binding, append, new Sender() {
                     @Override

@@ -144,7 +144,8 @@ final class Workload {
     }
 
     private void addClient() {
-        clients.add(new Client(cluster, "client-" + clientsMade++));
+        String name = "client-" + clientsMade++;
+        clients.add(dice.chance(0.3) ? Client.behindBalancer(cluster, name) : new Client(cluster, name));
     }
 
     private void actLater() {

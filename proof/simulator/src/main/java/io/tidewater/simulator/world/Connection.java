@@ -163,7 +163,8 @@ final class Connection {
             bytes += sizeOf(frame);
         }
         if (servesJobs) {
-            world.spend(Cost.PACKET, 1);
+            // Ten times the jobs would make a relay's writes fuller, but only about twice as many.
+            world.spend(direct ? Cost.PEER_PACKET : Cost.PACKET, direct ? 2 : 1);
             world.spend(Cost.FRAME, frames.size());
             world.spend(Cost.BYTE_MOVED, bytes);
         } else {

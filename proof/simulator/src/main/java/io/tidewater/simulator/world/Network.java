@@ -7,6 +7,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.link.Dialer;
 import io.tidewater.client.link.Links;
 import io.tidewater.client.routing.Admission;
+import io.tidewater.client.routing.Lanes;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Session;
 import io.tidewater.protocol.frame.Frame;
@@ -34,6 +35,11 @@ public final class Network {
     /** What {@link Coverage} counts when a node closes a connection for lack of room. */
     public static final String SHED = "connection shed";
 
+    /** The address of a load balancer, which takes each connection to any node that listens. */
+    public static final String BALANCER = "balancer";
+
+    private static final String NOWHERE = "nowhere";
+
     final World world;
     final Set<Connection> connections = new LinkedHashSet<>();
     private final Map<String, Listener> listeners = new HashMap<>();
@@ -42,6 +48,8 @@ public final class Network {
     private final List<Rule<Request, Boolean>> holds = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Map<Host, Integer> dialled = new HashMap<>();
+    private final Set<String> walledOut = new HashSet<>();
+    private final Set<String> unbalanced = new HashSet<>();
     private Weather weather = Weather.CALM;
 
     public record Request(Host sender, String address, List<Call<?>> calls) {
@@ -53,6 +61,9 @@ public final class Network {
     /** Sees what nodes are asked and what they say, whether or not the answer gets through. */
     public interface Observer {
         default void arrived(Request request) {}
+
+        /** In place of {@link #arrived}, for an append that the node passes on. */
+        default void passedOn(Request request) {}
 
         /** Only for a call that the node answers itself, and does not pass on. */
         default void answered(Host node, long arrivedAtStep, Call<?> call, Reply reply) {}
@@ -136,6 +147,11 @@ public final class Network {
         };
     }
 
+    /** The connections over which a node's socket thread passes appends on. */
+    public Lanes lanesOf(Host node, Scheduler thread) {
+        return linksOf(node, thread, true);
+    }
+
     /** Sends one call that is not to be passed on, and waits however long the node is silent. */
     public CompletableFuture<Reply> ask(Host sender, String address, Call<?> call) {
         var reply = new CompletableFuture<Reply>();
@@ -172,6 +188,13 @@ public final class Network {
         observers.forEach(observer -> observer.arrived(request));
     }
 
+    /** A port tells this of each append that it passes on. */
+    public void passedOn(Host sender, Host node, Call.Append append) {
+        world.coverage().count("append relayed");
+        var request = new Request(sender, node.name(), List.of(append));
+        observers.forEach(observer -> observer.passedOn(request));
+    }
+
     /** A port answers through this what it does not pass on. */
     public CompletableFuture<Reply> answer(
             Host node, Call<?> call, Function<Call<?>, CompletableFuture<Reply>> handler) {
@@ -198,6 +221,16 @@ public final class Network {
     /** Holds up everything that travels in this one direction. */
     public void cut(String from, String to) {
         cuts.add(new Direction(from, to));
+    }
+
+    /** For good, whatever the host sends to any address but the balancer's is swallowed. */
+    public void wallOut(String host) {
+        walledOut.add(host);
+    }
+
+    /** As a failed health check does, which leaves the node's open connections alone. */
+    public void takeOutOfBalancer(String node) {
+        unbalanced.add(node);
     }
 
     public void mend(String from, String to) {
@@ -243,7 +276,7 @@ public final class Network {
     }
 
     boolean isCut(String from, String to) {
-        return !cuts.isEmpty() && cuts.contains(new Direction(from, to));
+        return to.equals(NOWHERE) || (!cuts.isEmpty() && cuts.contains(new Direction(from, to)));
     }
 
     @Nullable
@@ -252,13 +285,28 @@ public final class Network {
     }
 
     private Links linksOf(Host host, boolean direct) {
-        Scheduler thread = host.newThread();
+        return linksOf(host, host.newThread(), direct);
+    }
+
+    private Links linksOf(Host host, Scheduler thread, boolean direct) {
         return new Links(
                 (address, receiver) -> {
                     dialled.merge(host, 1, Integer::sum);
-                    return new Connection(this, host, thread, address, direct, receiver).open();
+                    return new Connection(this, host, thread, resolve(host, address), direct, receiver).open();
                 },
                 thread);
+    }
+
+    private String resolve(Host sender, String address) {
+        if (!address.equals(BALANCER)) {
+            return walledOut.contains(sender.name()) ? NOWHERE : address;
+        }
+        world.coverage().count("connection through the balancer");
+        List<String> nodes = listeners.keySet().stream()
+                .filter(node -> !unbalanced.contains(node))
+                .sorted()
+                .toList();
+        return nodes.isEmpty() ? address : world.dice().pick(nodes);
     }
 
     /** The copy outlives its sender, as one that a proxy holds does. */

@@ -46,6 +46,8 @@ class SeedsTest {
                                 "a write from before an accepted loss landed after it",
                                 "torn cache file",
                                 "request repeated",
+                                "append relayed",
+                                "connection through the balancer",
                                 "request aborted",
                                 "connection reset",
                                 "connection went dead",

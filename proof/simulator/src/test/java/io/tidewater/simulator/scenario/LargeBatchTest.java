@@ -64,6 +64,8 @@ class LargeBatchTest {
         story.untilHit(upload);
 
         story.cluster.network().cut(story.client.host().name(), story.owner().address());
+        story.cluster.network().cut(story.owner().address(), story.client.host().name());
+        story.cluster.network().forgetConnectionsOf(story.client.host());
         story.pass(20);
         story.cluster.network().heal();
         story.pass(5);

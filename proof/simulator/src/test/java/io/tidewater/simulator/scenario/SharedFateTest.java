@@ -178,7 +178,8 @@ class SharedFateTest {
 
     @Test
     void norDoTheyFillAnotherBucketsShareOfMemory() {
-        try (var story = new Story(cramped().shards(2), 1)) {
+        // A table that had been merged by age would need no pack for its checkpoint.
+        try (var story = new Story(cramped().shards(2).mergeAge(Duration.ofDays(10_000)), 1)) {
             Machine only = leaveOneNode(story);
             List<TableName> unlucky = fill(story, 120, table -> hasLogInSecondBucket(story, table));
             List<TableName> sound = fill(story, 4, table -> !hasLogInSecondBucket(story, table));

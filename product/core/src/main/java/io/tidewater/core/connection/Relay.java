@@ -1,0 +1,146 @@
+package io.tidewater.core.connection;
+
+import io.tidewater.api.cluster.Route;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Lanes;
+import io.tidewater.client.routing.Transport;
+import io.tidewater.core.runtime.Sender;
+import io.tidewater.protocol.frame.Frame;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the calls of one socket thread's clients on to their owners, over standing connections. It sends each call once,
+ * and has no answer of its own but a retry signal: had it sent two copies, a refusal of the second would hide that the
+ * first was stored. The caller's rights must have been checked, since the owner sees only this node's.
+ */
+public final class Relay {
+    /**
+     * By then a silent owner that is frozen has been replaced. Giving up sooner would have every job dial a node that is
+     * only late. Rows cost more to send again, and get longer.
+     */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private static final Duration PATIENCE_WITH_ROWS = Duration.ofSeconds(3);
+
+    private final Relaying node;
+    private final Scheduler loop;
+    private final Lanes lanes;
+    private final Transport peers;
+    private final PassedCalls appends;
+
+    /** They share the node's other connections, so that a large reply delays no acknowledgement. */
+    private final PassedCalls others;
+
+    private final IdentityHashMap<Sender, Room> rooms = new IdentityHashMap<>();
+
+    /** What has been asked of an owner for rows that have yet to come. */
+    private record Room(PassedCalls.Passed call, Consumer<Call.Append> send) {}
+
+    Relay(Relaying node, Scheduler loop, Lanes lanes, Transport peers) {
+        this.node = node;
+        this.loop = loop;
+        this.lanes = lanes;
+        this.peers = peers;
+        this.appends = new PassedCalls(node, loop, lanes, PATIENCE_WITH_ROWS);
+        this.others = new PassedCalls(node, loop, peers, PATIENCE);
+    }
+
+    /** Where a call is to be passed, or nothing if this node answers it. From any thread. */
+    public @Nullable Route routeOf(Call<?> call) {
+        return Frame.isRelayed(call) ? routeOf(((Call.Routed<?>) call).position()) : null;
+    }
+
+    public @Nullable Route routeOf(long position) {
+        return node.elsewhere(position);
+    }
+
+    /** Passes on a call that is no append, from any thread. Cancelling the future abandons it. */
+    public CompletableFuture<Reply> pass(Route route, Call<?> call) {
+        CompletableFuture<Reply> answer = Futures.pending();
+        loop.execute(() -> {
+            long position = ((Call.Routed<?>) call).position();
+            var passed = others.begin(route, position, isPrompt(call), Sender.of(answer));
+            if (passed != null) {
+                CompletableFuture<List<Reply>> sent = peers.send(passed.owner(), List.of(call));
+                sent.whenCompleteAsync(
+                        (replies, thrown) -> {
+                            if (thrown == null) {
+                                passed.reply.complete(replies.getFirst());
+                            } else {
+                                passed.reply.completeExceptionally(thrown);
+                            }
+                        },
+                        loop);
+                answer.whenComplete((_, _) -> sent.cancel(false));
+            }
+        });
+        return answer;
+    }
+
+    /** Passes on an append, behind its stream's earlier ones. On the loop. */
+    public void pass(Route route, long position, Call.Append append, Sender sender) {
+        Room room = rooms.isEmpty() ? null : rooms.remove(sender);
+        if (room == null) {
+            var passed = appends.begin(route, position, true, sender);
+            if (passed != null) {
+                lanes.send(passed.owner(), append, passed.reply);
+            }
+        } else if (room.call.reply.isDone() || !room.call.owner().equals(route.address())) {
+            // Rows of this size must not wait here for another grant.
+            room.call.reply.cancel(false);
+            sender.answer(
+                    Reply.Failure.of(ErrorCode.UNAVAILABLE, "the owner's grant has lapsed: send the batch again"));
+        } else {
+            room.call.sender = sender;
+            room.send.accept(append);
+        }
+    }
+
+    /**
+     * Asks the owner for room, so that rows wait in their job and never here. On the loop.
+     *
+     * @param over completes once the append has been passed on, or never will be
+     * @return completes when there is room, or with the owner's refusal
+     */
+    public CompletableFuture<@Nullable Reply> ask(
+            Route route, Call.Append stream, int bytes, Sender sender, CompletableFuture<?> over) {
+        CompletableFuture<Reply> verdict = Futures.pending();
+        var passed = appends.begin(route, stream.position(), false, new Sender() {
+            @Override
+            public void answer(Reply refusal) {
+                verdict.complete(refusal);
+            }
+
+            @Override
+            public boolean hasLeft() {
+                return sender.hasLeft();
+            }
+        });
+        if (passed != null) {
+            var send = lanes.ask(passed.owner(), stream, bytes, () -> verdict.complete(null), passed.reply);
+            rooms.put(sender, new Room(passed, send));
+            over.whenCompleteAsync(
+                    (_, _) -> {
+                        if (rooms.remove(sender) != null) {
+                            passed.reply.cancel(false);
+                        }
+                    },
+                    loop);
+        }
+        return verdict;
+    }
+
+    /** Whether a healthy owner answers within one write of its log. */
+    private static boolean isPrompt(Call<?> call) {
+        return call instanceof Call.OpenStream || call instanceof Call.Seal;
+    }
+}

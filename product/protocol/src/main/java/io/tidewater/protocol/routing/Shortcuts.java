@@ -1,0 +1,103 @@
+package io.tidewater.protocol.routing;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.client.routing.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when an owner is worth a connection of its own. It is dialled in the background, and calls go on through the
+ * relay until it answers, so an address that cannot be reached costs no time. Runs on the scheduler only.
+ */
+final class Shortcuts {
+    /** A second of this costs a relay about as much as a handshake costs the owner. */
+    private static final long LARGE_BYTES_A_SECOND = Long.getLong("tidewater.straight-from", 256 << 10);
+
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long AGAIN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final Duration PROBE_PATIENCE = Duration.ofMillis(300);
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Nodes nodes;
+    private final Ration dials;
+    private final Map<String, Long> dialledNanos = new HashMap<>();
+    private final Map<String, Long> relayedBytes = new HashMap<>();
+    private long countedFromNanos;
+    private boolean hasWritten;
+    private long settledNanos;
+    private long settleAfterNanos;
+    private @Nullable CompletableFuture<?> probe;
+
+    Shortcuts(Transport transport, Scheduler scheduler, Nodes nodes) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.nodes = nodes;
+        this.dials = new Ration(8, Duration.ofSeconds(20), scheduler::nanoTime);
+        this.countedFromNanos = scheduler.nanoTime();
+    }
+
+    /**
+     * Told of each write. A job whose relay owns none of its tables moves to a node that does, which spreads jobs as their
+     * tables are spread. It takes minutes over that, unless all jobs have been given the same few URLs.
+     */
+    void wrote(String owner, int bytes) {
+        long now = scheduler.nanoTime();
+        boolean crowded = !hasWritten && nodes.hasFewSeeds();
+        if (!hasWritten) {
+            hasWritten = true;
+            settledNanos = now;
+            settleAfterNanos = scheduler.random().nextLong(60 * SECOND_NANOS, 300 * SECOND_NANOS);
+        }
+        if (nodes.isEstablished(owner)) {
+            settledNanos = now;
+        } else if (isLarge(owner, bytes, now) || crowded || now - settledNanos >= settleAfterNanos) {
+            settledNanos = now;
+            dial(owner);
+        }
+    }
+
+    private boolean isLarge(String owner, long bytes, long now) {
+        if (now - countedFromNanos >= SECOND_NANOS) {
+            countedFromNanos = now;
+            relayedBytes.clear();
+        }
+        return relayedBytes.merge(owner, bytes, Long::sum) >= LARGE_BYTES_A_SECOND;
+    }
+
+    /** Ends when the dial has, or at once if none is made. */
+    CompletableFuture<?> dial(String owner) {
+        long now = scheduler.nanoTime();
+        dialledNanos.values().removeIf(then -> now - then >= AGAIN_AFTER_NANOS);
+        if (nodes.isOpen(owner) || nodes.isGone(owner) || dialledNanos.containsKey(owner) || !dials.take()) {
+            return Futures.done();
+        }
+        dialledNanos.put(owner, now);
+        nodes.beginShortcut(owner);
+        return Replies.ask(transport, owner, RouteSearch.ROUTES)
+                .handleAsync((replies, thrown) -> nodes.endShortcut(owner), scheduler);
+    }
+
+    /** Where a plain request for that node should go: to the node, unless only a load balancer can be reached. */
+    CompletableFuture<Router.Way> wayTo(String node) {
+        if (nodes.onlyWayIn() == null) {
+            return Futures.completed(knownWayTo(node));
+        }
+        if (probe == null) {
+            String other = nodes.isOpen(node) ? nodes.anyUnopened() : node;
+            probe = other == null ? Futures.done() : Futures.anyOf(dial(other), scheduler.sleep(PROBE_PATIENCE));
+        }
+        return probe.thenApply(done -> knownWayTo(node));
+    }
+
+    private Router.Way knownWayTo(String node) {
+        String door = nodes.onlyWayIn();
+        return door == null ? new Router.Way(node, List.of(node)) : new Router.Way(door, nodes.live());
+    }
+}
