@@ -1,3 +1,5 @@
+Superseded in part by [one placer](one-placer.md), which runs this rule and replaces the halving of capacity.
+
 # One rule for placement
 
 *When does a shard move, and who watches whom?*
