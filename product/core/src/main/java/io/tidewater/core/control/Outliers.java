@@ -29,6 +29,7 @@ final class Outliers {
 
     private record Wait(long low, long high) {}
 
+    private final Survey survey;
     private final ClusterMap map;
     private final Timing timing;
     private final List<NodeStatus> able;
@@ -41,6 +42,7 @@ final class Outliers {
     private final double usualShare;
 
     Outliers(Survey survey, Timing timing) {
+        this.survey = survey;
         this.map = survey.map();
         this.timing = timing;
         this.able = survey.live().stream().filter(Survey::isAble).toList();
@@ -92,12 +94,18 @@ final class Outliers {
         boolean mostAreSlow = recovering || areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
-        return Stream.concat(
+        Stream<ClusterMap.Member> judged = Stream.concat(
                         able.stream().filter(node -> map.setsAside(node) && !hasMended(node, needed)),
                         able.stream().filter(node -> !map.setsAside(node) && !mostAreSlow && isOutlier(node)))
                 .limit(Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3)))
-                .map(ClusterMap.Member::of)
-                .toList();
+                .map(ClusterMap.Member::of);
+        // A slow node that falls silent or loses the store for a moment has not mended.
+        Stream<ClusterMap.Member> absent = map.aside().stream()
+                .filter(member -> survey.silent().contains(member.address())
+                        || survey.live().stream()
+                                .anyMatch(node -> !Survey.isAble(node)
+                                        && ClusterMap.Member.of(node).equals(member)));
+        return Stream.concat(judged, absent).toList();
     }
 
     /** The figures by which a node is judged, for an operator. */

@@ -325,6 +325,19 @@ class PlacementTest {
     }
 
     @Test
+    void aNodeStaysAsideThroughASilence() {
+        growTo(3);
+        answerIn(500, "n2");
+        settle(false);
+
+        var without = new Survey(map, statuses().subList(0, 2), List.of("n2"));
+        map = new Placement(without, known, Settings.defaults(), false, false)
+                .toMap(statuses().getFirst());
+
+        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n2");
+    }
+
+    @Test
     void aNodeThatHasMendedRestsNoLongerOnceMostOthersAreBehind() {
         growTo(3);
         answerIn(500, "n1");
