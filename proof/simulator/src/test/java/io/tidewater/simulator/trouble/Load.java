@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
 
 /** Jobs that use the real client library. A batch falls due on time however late the last one is, and waits count from then. */
 final class Load {
-    static final int BATCH_BYTES = 3000;
+    /** A node's rows take about 100 MB of heap. Smaller batches let hundreds of nodes fit, but fill no budget. */
+    static final int BATCH_BYTES = Integer.getInteger("batchBytes", 3000);
 
     /** Each stream of the normal load sends a batch a second. */
     static final int STREAMS_PER_NODE = 100;

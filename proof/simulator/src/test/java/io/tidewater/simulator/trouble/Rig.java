@@ -67,9 +67,11 @@ final class Rig {
                 }
             }
         });
+        // A cluster begins with at most 1,000 shards.
+        int shardsPerNode = Math.min(4, 1000 / nodes);
         cluster = new Cluster(
                 world,
-                settings.shards(Math.min(4 * nodes, 1000)).memoryBytes(20 << 20).build(),
+                settings.shards(shardsPerNode * nodes).shardsPerNode(shardsPerNode).memoryBytes(20 << 20).build(),
                 store);
         cluster.setBudget(2 << 20, Sessions.ALLOWANCE_BYTES);
         cluster.setHardware(new Hardware(1, 0.5, 12_500_000, 130), 1000);
