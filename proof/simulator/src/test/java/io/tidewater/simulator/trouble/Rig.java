@@ -71,7 +71,10 @@ final class Rig {
         int shardsPerNode = Math.min(4, 1000 / nodes);
         cluster = new Cluster(
                 world,
-                settings.shards(shardsPerNode * nodes).shardsPerNode(shardsPerNode).memoryBytes(20 << 20).build(),
+                settings.shards(shardsPerNode * nodes)
+                        .shardsPerNode(shardsPerNode)
+                        .memoryBytes(20 << 20)
+                        .build(),
                 store);
         cluster.setBudget(2 << 20, Sessions.ALLOWANCE_BYTES);
         cluster.setHardware(new Hardware(1, 0.5, 12_500_000, 130), 1000);
