@@ -36,6 +36,6 @@ and with those prices the simulated one had far too little capacity. The final o
 - A simulated node is about 45% busy under the normal load, and a real one 74%.
 - Nothing models the collector, the compiler, the store's connections, TCP's windows or the clients' CPU.
 - `Door` is a model of the server's limit on connections, and must be changed with it.
-- A calm run of 30 nodes took 140 s on a busy machine, and 3.3 GB. With 300 nodes and `-DbatchBytes=30` the heap stayed under 2.5 GB,
-  but two tries were stopped after 6 and 9 minutes, before the load had begun. Most stack samples were in the nodes' own
+- A calm run of 30 nodes took 140 s on a busy machine, and 3.3 GB. With 300 nodes and `-DbatchBytes=30`, two tries were stopped after 9 and 6 minutes,
+  before the shards had settled. The second had reached 4.9 GB. Most stack samples were in the nodes' own
   membership, directory and status code.
