@@ -243,7 +243,7 @@ def test_a_frame_gives_a_table_that_takes_it(fit: Fit) -> None:
 def test_a_batch_past_the_limit_is_divided_unless_it_must_be_atomic() -> None:
     rows = pa.table({"id": range(150), "url": ["x" * (MAX_BATCH_BYTES // 100 * (n % 3)) for n in range(150)]})
 
-    parts = [(pa.ipc.open_stream(part).read_all(), count) for part, count, _ in encode(rows, divisible=True)]
+    parts = [(pa.ipc.open_stream(part).read_all(), count) for part, count, *_ in encode(rows, divisible=True)]
 
     assert len(parts) > 1 and all(part.num_rows == count for part, count in parts)
     assert pa.concat_tables(part for part, _ in parts) == rows
@@ -254,7 +254,7 @@ def test_a_batch_past_the_limit_is_divided_unless_it_must_be_atomic() -> None:
 def test_many_small_rows_are_divided_into_batches_of_a_few_megabytes() -> None:
     rows = pa.table({"url": pa.repeat("/home", 4_000_000)})
 
-    sizes = [len(part) for part, _, _ in encode(rows, divisible=True)]
+    sizes = [len(part) for part, *_, _ in encode(rows, divisible=True)]
 
     assert 2 << 20 < min(sizes) <= max(sizes) <= 4 << 20
 

@@ -116,6 +116,20 @@ async def test_the_allowance_comes_back_with_a_reply_or_a_cancel(node: Node) -> 
 
 
 @on_a_fake_clock
+async def test_the_node_may_raise_and_lower_the_allowance(node: Node) -> None:
+    node.append("job", 1)
+    await node.heard()
+    node.say(Kind.ALLOWANCE, 0, (3 * ALLOWANCE).to_bytes(4))
+    await node.heard()
+    node.append("job", 2 * ALLOWANCE)
+    node.say(Kind.ALLOWANCE, 0, ALLOWANCE.to_bytes(4))
+    assert await node.heard() == [(Kind.APPEND, 2)]
+    node.append("job", 1)
+
+    assert await node.heard() == [(Kind.ASK, 3)]
+
+
+@on_a_fake_clock
 async def test_more_streams_than_numbers_each_use_their_own_binding(node: Node) -> None:
     names = [str(number) for number in range(_wire.STREAM_NUMBERS + 5)] * 2
     for name in names:

@@ -26,6 +26,8 @@ class Batch(NamedTuple):
     rows: bytes | memoryview
     length: int
     format: str = "arrow"
+    # Without one, it cannot be joined with others.
+    schema: pa.Schema | None = None
 
 
 def encode(rows: pa.Table, *, divisible: bool) -> Iterator[Batch]:
@@ -37,7 +39,7 @@ def encode(rows: pa.Table, *, divisible: bool) -> Iterator[Batch]:
     if small or not divisible:
         whole = stream_of(rows)
         check_size(len(whole) if small else _size_at_a_node(rows, whole), rows.num_rows)
-        return iter([Batch(whole, rows.num_rows)])
+        return iter([Batch(whole, rows.num_rows, schema=rows.schema)])
     if rows.nbytes <= MAX_BATCH_BYTES and _size_at_a_node(rows, whole := stream_of(rows)) <= MAX_BATCH_BYTES:
         return iter([Batch(whole, rows.num_rows)])
     parts = list(divide(rows))

@@ -64,6 +64,7 @@ class Encoder:
     """Encodes rows of one schema, at a cost that grows with the columns that they name. Thread-safe."""
 
     def __init__(self, schema: pa.Schema) -> None:
+        self._schema = schema
         self._columns = {field.name: (at, _Column(field)) for at, field in enumerate(schema)}
         self._never_blank = {name for name, (_, each) in self._columns.items() if not (each.nullable and each.is_flat)}
         has_floats = any(holds(arrow, pa.types.is_float32) for arrow in schema.types)
@@ -75,7 +76,7 @@ class Encoder:
         if type(rows) not in (list, tuple) or len(rows) > _MOST_ROWS:
             return None
         if not rows:
-            return Batch(b"", 0, self._format)
+            return Batch(b"", 0, self._format, self._schema)
         # Another thread may change the job's list.
         listed, names = list(rows), self._never_blank.copy()
         for row in listed:
@@ -89,8 +90,8 @@ class Encoder:
                 parts[at] = column.encode([row.get(name) for row in listed])
         except (_InexactError, KeyError, struct.error, UnicodeEncodeError):
             return None
-        encoded = _varints([len(listed)]) + b"".join(parts)
-        return Batch(encoded, len(listed), self._format) if len(encoded) <= _MOST_BYTES else None
+        encoded = varints([len(listed)]) + b"".join(parts)
+        return Batch(encoded, len(listed), self._format, self._schema) if len(encoded) <= _MOST_BYTES else None
 
 
 def _require(exact: bool) -> None:
@@ -106,7 +107,7 @@ def _bitmap(nulls: list[bool]) -> bytes:
 _DIGITS = bytes.maketrans(b"\0\1", b"01")
 
 
-def _varints(numbers: list[int]) -> bytes:
+def varints(numbers: list[int]) -> bytes:
     if not numbers or max(numbers) < 0x80:
         return bytes(numbers)
     _require(sum(numbers) <= _MOST_BYTES)
@@ -131,7 +132,7 @@ def _fixed(code: str, numbers: Sequence[Any]) -> bytes:
 
 
 def _variable(values: list[bytes]) -> bytes:
-    return _varints(list(map(len, values))) + b"".join(values)
+    return varints(list(map(len, values))) + b"".join(values)
 
 
 def _doubles(values: list[Any]) -> bytes:
@@ -193,7 +194,7 @@ def _decimals_of(arrow: pa.DataType) -> _Values:
 
 
 def _lists_of(element: _Column) -> _Values:
-    return lambda values: _varints(list(map(len, _of_class(list, values)))) + element.encode(list(chain(*values)))
+    return lambda values: varints(list(map(len, _of_class(list, values)))) + element.encode(list(chain(*values)))
 
 
 def _maps_of(arrow: pa.DataType) -> _Values:
@@ -202,7 +203,7 @@ def _maps_of(arrow: pa.DataType) -> _Values:
     has_plain_keys = pa.types.is_string(arrow.key_type) or pa.types.is_integer(arrow.key_type)
 
     def encode(values: list[Any]) -> bytes:
-        lengths = _varints(list(map(len, _of_class(dict, values))))
+        lengths = varints(list(map(len, _of_class(dict, values))))
         _require(has_plain_keys or not any(values))
         return lengths + keys.encode(list(chain(*values))) + items.encode(list(chain(*map(dict.values, values))))
 

@@ -4,19 +4,29 @@ import asyncio
 import itertools
 import uuid
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Self
 
 from ._batches import Batch
 from ._errors import ErrorCode, TidewaterError
+from ._joining import can_join, join
 from ._protocol import Message, tablet_of
 from ._router import Router
 from ._tables import Table, Tables
 
 # A node bounds its unanswered calls, of which one stream should not have all. Credits bound their bytes.
 _MOST_UNDER_WAY = 5000
+
+# Longer than an append takes on a node that keeps up.
+_LATE_SECONDS = 0.5
+
+# With one, a stream that flushes rarely would wait twice for a slow node.
+_UNDER_WAY_WHILE_BEHIND = 2
+
+# Beside this many bytes of rows, an append's own cost is small.
+_MOST_JOINED_BYTES = 256 << 10
 
 # The first learns the writer, and the second may lose to a dead client's late open. Whoever beats the third named a
 # token that is newer than this open, so it is a living rival, and might as well have come just after it.
@@ -26,17 +36,37 @@ _OPEN_ATTEMPTS = 3
 @dataclass(eq=False, slots=True)
 class _Slot:
     call: Message
+    batch: Batch
     next_offset: int
     on_outcome: Callable[[int | TidewaterError], None]
+    # The job's batches, if it was joined from several.
+    parts: Sequence["_Slot"] = ()
+    joinable: bool = True
+    sent_at: float = 0
     attempt: asyncio.Future[Message] | None = None
     stored: bool = False
     refusal: TidewaterError | None = None
+
+
+def _joined(parts: list[_Slot]) -> _Slot:
+    """It leaves the stream as its parts would, with the last cursor that any of them has."""
+
+    def tell_each(outcome: int | TidewaterError) -> None:
+        for part in parts:
+            part.on_outcome(outcome if isinstance(outcome, TidewaterError) else part.next_offset)
+
+    batch = join([part.batch for part in parts])
+    cursor = next((part.call["cursor"] for part in reversed(parts) if part.call["cursor"] is not None), None)
+    return _Slot(parts[0].call | {"cursor": cursor, "rows": batch.rows}, batch, parts[-1].next_offset, tell_each, parts)
 
 
 class Pipeline:
     """Acknowledges batches in order. It lives on the router's event loop.
 
     A batch is sent unchanged however often it is sent, and the first final failure fails every batch behind it.
+
+    A stream that is behind holds small batches back and sends them as one, so that a backlog is cheap to store. A batch
+    that has been sent is never joined, since a late copy of it may yet be stored.
     """
 
     def __init__(self, router: Router, table: Table, tablet: int, opened: Message) -> None:
@@ -54,6 +84,9 @@ class Pipeline:
         self._under_way: deque[_Slot] = deque()
         # A batch has been taken back, and nothing is sent until all before it are acknowledged.
         self._draining = False
+        self._unsent_bytes = 0
+        self._last_was_late = False
+        self._now = asyncio.get_running_loop().time
         self._failure: TidewaterError | None = None
 
     @classmethod
@@ -85,7 +118,8 @@ class Pipeline:
         call = self._append | {"offset": self._next_offset, "sequence": next(self._sequence), "cursor": cursor}
         call["format"], call["rows"] = batch.format, batch.rows
         self._next_offset += batch.length
-        self._unsent.append(_Slot(call, self._next_offset, on_outcome))
+        self._unsent.append(_Slot(call, batch, self._next_offset, on_outcome))
+        self._unsent_bytes += len(batch.rows)
         self._send_what_may()
 
     def fail(self, cause: TidewaterError) -> None:
@@ -97,10 +131,35 @@ class Pipeline:
     def _send_what_may(self) -> None:
         self._draining &= bool(self._under_way)
         while self._unsent and not self._draining and len(self._under_way) < _MOST_UNDER_WAY:
-            slot = self._unsent.popleft()
+            if self._waits_for_more():
+                return
+            slot = self._take_next()
+            slot.joinable, slot.sent_at = False, self._now()
             slot.attempt = self._router.call(slot.call, partial(self._retried, slot))
             slot.attempt.add_done_callback(partial(self._answered, slot, not self._under_way))
             self._under_way.append(slot)
+
+    def _waits_for_more(self) -> bool:
+        return (
+            len(self._under_way) >= _UNDER_WAY_WHILE_BEHIND
+            and self._unsent_bytes < _MOST_JOINED_BYTES
+            and self._unsent[0].joinable
+            and (self._last_was_late or self._is_late(self._under_way[0]))
+        )
+
+    def _is_late(self, slot: _Slot) -> bool:
+        return self._now() - slot.sent_at > _LATE_SECONDS
+
+    def _take_next(self) -> _Slot:
+        parts = [first := self._unsent.popleft()]
+        size = len(first.batch.rows)
+        while first.joinable and self._unsent and (later := self._unsent[0]).joinable:
+            if size + len(later.batch.rows) > _MOST_JOINED_BYTES or not can_join(first.batch, later.batch):
+                break
+            size += len(later.batch.rows)
+            parts.append(self._unsent.popleft())
+        self._unsent_bytes -= size
+        return first if len(parts) == 1 else _joined(parts)
 
     def _retried(self, refused: _Slot, cause: TidewaterError) -> None:
         """What follows a refused batch would be read only to be refused too. The router sends that one again itself."""
@@ -114,7 +173,19 @@ class Pipeline:
             if slot.attempt is not None:
                 slot.attempt.cancel()
                 slot.attempt = None
-            self._unsent.appendleft(_Slot(slot.call, slot.next_offset, slot.on_outcome))
+            self._put_back(slot)
+
+    def _put_back(self, slot: _Slot) -> None:
+        slot.joinable, slot.stored, slot.refusal = False, False, None
+        self._unsent.appendleft(slot)
+        self._unsent_bytes += len(slot.batch.rows)
+
+    def _take_apart(self, joined: _Slot) -> None:
+        """The refusal may be of one part, or only of their sum. Sent singly, each fares as it would have."""
+        self._take_back_from(joined.call["sequence"])
+        self._unsent_bytes -= len(self._unsent.popleft().batch.rows)
+        for part in reversed(joined.parts):
+            self._put_back(part)
 
     def _answered(self, slot: _Slot, sent_first: bool, attempt: asyncio.Future[Message]) -> None:
         """A gap is a reordering unless every earlier batch had been acknowledged when this one was sent."""
@@ -123,11 +194,14 @@ class Pipeline:
             return
         if not isinstance(refusal, TidewaterError):
             slot.stored = (acknowledged := attempt.result().get("next_offset")) == slot.next_offset
+            self._last_was_late = self._is_late(slot)
             if not slot.stored:
                 message = f"a batch that ends at {slot.next_offset} was acknowledged as ending at {acknowledged}"
                 slot.refusal = TidewaterError(ErrorCode.INTERNAL, message)
         elif refusal.code is ErrorCode.OFFSET_GAP and not sent_first:
             self._take_back_from(slot.call["sequence"])
+        elif slot.parts and refusal.code in (ErrorCode.BAD_ROWS, ErrorCode.LIMIT_EXCEEDED):
+            self._take_apart(slot)
         else:
             slot.refusal = refusal
         self._advance()

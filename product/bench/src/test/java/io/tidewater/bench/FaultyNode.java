@@ -61,9 +61,6 @@ final class FaultyNode implements Service, AutoCloseable {
     public void check(Call<?> call) {}
 
     @Override
-    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
-
-    @Override
     public CompletableFuture<? extends Reply> answer(Call<?> call) {
         return transport
                 .send(nodeUrl, List.of(changeCall.apply(call)))

@@ -8,6 +8,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.RowFormat;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.Map;
  * Rows that have passed the server's own checks. Bad rows must be found before a batch gets its offset: renumbering the
  * batches behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
  */
-public record EncodedBatch(int schemaId, int rowCount, RowFormat format, byte[] bytes) {
+public record EncodedBatch(Schema encodedAs, int schemaId, int rowCount, RowFormat format, byte[] bytes) {
     public static EncodedBatch of(TableDefinition table, RowBatch batch, StreamOptions.RejectedRows onRejected) {
         if (!table.schemas().contains(batch.schema())) {
             throw notOf(table, batch.schema());
@@ -49,14 +50,34 @@ public record EncodedBatch(int schemaId, int rowCount, RowFormat format, byte[] 
     public static EncodedBatch of(TableDefinition table, Schema schema, byte[] bytes) {
         int schemaId = table.schemas().lastIndexOf(schema);
         if (schemaId >= 0) {
-            return new EncodedBatch(schemaId, BatchCodec.validate(schema, bytes), RowFormat.NATIVE, bytes);
+            return new EncodedBatch(schema, schemaId, BatchCodec.validate(schema, bytes), RowFormat.NATIVE, bytes);
         }
         for (int id = table.schemaId(); id >= 0; id--) {
             if (table.schemas().get(id).withDoubles().equals(schema)) {
-                return new EncodedBatch(id, BatchCodec.validate(schema, bytes), RowFormat.NATIVE_DOUBLES, bytes);
+                return new EncodedBatch(
+                        schema, id, BatchCodec.validate(schema, bytes), RowFormat.NATIVE_DOUBLES, bytes);
             }
         }
         throw notOf(table, schema);
+    }
+
+    boolean canBeJoinedBy(EncodedBatch next) {
+        return next.rowCount == 0 || (next.schemaId == schemaId && next.format == format);
+    }
+
+    /** The rows of batches that the first {@linkplain #canBeJoinedBy can be joined by}, in order. */
+    static EncodedBatch join(List<EncodedBatch> batches) {
+        EncodedBatch first = batches.get(0);
+        List<ByteBuffer> parts = batches.stream()
+                .filter(batch -> batch.rowCount > 0)
+                .map(batch -> ByteBuffer.wrap(batch.bytes))
+                .toList();
+        if (parts.isEmpty()) {
+            return first;
+        }
+        RowBatch rows = BatchCodec.decodeAll(first.encodedAs, parts);
+        return new EncodedBatch(
+                first.encodedAs, first.schemaId, rows.rowCount(), first.format, BatchCodec.encode(rows));
     }
 
     private static TidewaterException notOf(TableDefinition table, Schema schema) {

@@ -7,18 +7,34 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Caller;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one stream's batches in flight and acknowledges them in order. A batch is sent unchanged however often it is
  * sent, and the first final failure fails every batch behind it, for good. Its state lives on the scheduler.
+ *
+ * <p>A stream that is behind holds small batches back, and sends them as one. Most of a small append's cost does not depend
+ * on its rows, so a backlog is cheaper to store than the same rows were on time. A batch that has been sent is never
+ * joined, since a late copy of it may yet be stored (journal/decisions/clients/joined-backlogs.md).
  */
 final class Pipeline {
     /** A node bounds its unanswered calls, of which one stream should not have all. Credits bound their bytes. */
     private static final int MOST_UNDER_WAY = 5_000;
+
+    /** Longer than an append takes on a node that keeps up. */
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** With one, a stream that flushes rarely would wait twice for a slow node. */
+    private static final int UNDER_WAY_WHILE_BEHIND = 2;
+
+    /** Beside this many bytes of rows, an append's own cost is small. */
+    private static final int MOST_JOINED_BYTES = 256 << 10;
 
     private final Caller caller;
     private final Scheduler scheduler;
@@ -28,6 +44,8 @@ final class Pipeline {
     private final Deque<Slot> underWay = new ArrayDeque<>();
 
     private long sequence;
+    private long unsentBytes;
+    private boolean lastWasLate;
 
     /** A batch has been taken back, and nothing is sent until all before it are acknowledged. */
     private boolean draining;
@@ -36,9 +54,15 @@ final class Pipeline {
 
     private static final class Slot {
         final Call.Append call;
+        final EncodedBatch batch;
         final long nextOffset;
         final CompletableFuture<Long> acknowledged;
 
+        /** The writer's batches, if it was joined from several. */
+        List<Slot> parts = List.of();
+
+        boolean joinable = true;
+        long sentNanos;
         boolean stored;
 
         @Nullable
@@ -47,9 +71,10 @@ final class Pipeline {
         @Nullable
         Future<?> attempt;
 
-        Slot(Call.Append call, long nextOffset, CompletableFuture<Long> acknowledged) {
+        Slot(Call.Append call, EncodedBatch batch, CompletableFuture<Long> acknowledged) {
             this.call = call;
-            this.nextOffset = nextOffset;
+            this.batch = batch;
+            this.nextOffset = call.offset() + batch.rowCount();
             this.acknowledged = acknowledged;
         }
     }
@@ -79,7 +104,8 @@ final class Pipeline {
                     cursor != null ? cursor : cursorAtRisk(),
                     batch.format(),
                     batch.bytes());
-            unsent.add(new Slot(call, offset + batch.rowCount(), acknowledged));
+            unsent.add(new Slot(call, batch, acknowledged));
+            unsentBytes += batch.bytes().length;
             sendWhatMay();
         });
     }
@@ -96,10 +122,54 @@ final class Pipeline {
 
     private void sendWhatMay() {
         draining &= !underWay.isEmpty();
-        while (!draining && !unsent.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
-            underWay.add(unsent.remove());
+        while (!draining && !unsent.isEmpty() && underWay.size() < MOST_UNDER_WAY && !waitsForMore()) {
+            underWay.add(takeNext());
             send(underWay.getLast());
         }
+    }
+
+    private boolean waitsForMore() {
+        return underWay.size() >= UNDER_WAY_WHILE_BEHIND
+                && unsentBytes < MOST_JOINED_BYTES
+                && unsent.element().joinable
+                && (lastWasLate || isLate(underWay.element()));
+    }
+
+    private boolean isLate(Slot slot) {
+        return scheduler.nanoTime() - slot.sentNanos > LATE_NANOS;
+    }
+
+    private Slot takeNext() {
+        Slot first = unsent.remove();
+        long bytes = first.batch.bytes().length;
+        List<Slot> parts = new ArrayList<>(1);
+        parts.add(first);
+        for (Slot next = unsent.peek(); next != null && first.joinable && next.joinable; next = unsent.peek()) {
+            if (bytes + next.batch.bytes().length > MOST_JOINED_BYTES || !first.batch.canBeJoinedBy(next.batch)) {
+                break;
+            }
+            bytes += next.batch.bytes().length;
+            parts.add(unsent.remove());
+        }
+        unsentBytes -= bytes;
+        return parts.size() == 1 ? first : join(parts);
+    }
+
+    /** It leaves the stream as its parts would, with the last cursor that any of them has. */
+    private static Slot join(List<Slot> parts) {
+        EncodedBatch batch =
+                EncodedBatch.join(parts.stream().map(part -> part.batch).toList());
+        String cursor = null;
+        for (Slot part : parts) {
+            cursor = part.call.cursor() == null ? cursor : part.call.cursor();
+        }
+        Call.Append first = parts.get(0).call;
+        var joined = new Slot(
+                first.withBatch(first.offset(), first.sequence(), cursor, batch.bytes()),
+                batch,
+                new CompletableFuture<>());
+        joined.parts = parts;
+        return joined;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -107,6 +177,8 @@ final class Pipeline {
         boolean first = underWay.peek() == slot;
         CompletableFuture<Reply.Appended> attempt = caller.call(slot.call, cause -> retried(slot, cause));
         slot.attempt = attempt;
+        slot.joinable = false;
+        slot.sentNanos = scheduler.nanoTime();
 
         attempt.whenCompleteAsync(
                 (reply, thrown) -> {
@@ -132,7 +204,24 @@ final class Pipeline {
                 slot.attempt.cancel(false);
                 slot.attempt = null;
             }
-            unsent.addFirst(new Slot(slot.call, slot.nextOffset, slot.acknowledged));
+            slot.stored = false;
+            slot.refusal = null;
+            putBack(slot);
+        }
+    }
+
+    private void putBack(Slot slot) {
+        slot.joinable = false;
+        unsent.addFirst(slot);
+        unsentBytes += slot.batch.bytes().length;
+    }
+
+    /** The refusal may be of one part, or only of their sum. Sent singly, each fares as it would have. */
+    private void takeApart(Slot joined) {
+        takeBackFrom(joined.call.sequence());
+        unsentBytes -= unsent.remove().batch.bytes().length;
+        for (int i = joined.parts.size() - 1; i >= 0; i--) {
+            putBack(joined.parts.get(i));
         }
     }
 
@@ -140,12 +229,16 @@ final class Pipeline {
     private void answered(Slot slot, boolean sentFirst, Reply.Appended reply, @Nullable TidewaterException refusal) {
         if (refusal == null && reply.nextOffset() == slot.nextOffset) {
             slot.stored = true;
+            lastWasLate = isLate(slot);
         } else if (refusal == null) {
             String message =
                     "a batch that ends at " + slot.nextOffset + " was acknowledged as ending at " + reply.nextOffset();
             slot.refusal = new TidewaterException(ErrorCode.INTERNAL, message);
         } else if (refusal.code() == ErrorCode.OFFSET_GAP && !sentFirst) {
             takeBackFrom(slot.call.sequence());
+        } else if (!slot.parts.isEmpty()
+                && (refusal.code() == ErrorCode.BAD_ROWS || refusal.code() == ErrorCode.LIMIT_EXCEEDED)) {
+            takeApart(slot);
         } else {
             slot.refusal = refusal;
         }
@@ -157,6 +250,7 @@ final class Pipeline {
         while (!underWay.isEmpty() && underWay.element().stored) {
             Slot slot = underWay.remove();
             slot.attempt = null;
+            slot.parts.forEach(part -> part.acknowledged.complete(part.nextOffset));
             slot.acknowledged.complete(slot.nextOffset);
         }
         Slot oldest = underWay.peek();
@@ -178,6 +272,7 @@ final class Pipeline {
             if (slot.attempt != null) {
                 slot.attempt.cancel(false);
             }
+            slot.parts.forEach(part -> part.acknowledged.completeExceptionally(cause));
             slot.acknowledged.completeExceptionally(cause);
         }
     }

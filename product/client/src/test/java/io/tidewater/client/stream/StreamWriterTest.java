@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -99,7 +101,77 @@ class StreamWriterTest {
         assertThat(node.stored).isEqualTo(100);
     }
 
-    /** Takes batches of one row, also from requests that the client has given up. */
+    /** Appends a batch each second, and gives what the node, which answers nothing, has been sent. */
+    private List<FakeNodes.Request> fallBehind(StreamWriter writer, List<CompletableFuture<Long>> outcomes) {
+        nodes.requests.clear();
+        List<Supplier<CompletableFuture<Long>>> appends = List.of(
+                () -> writer.append(row("/1"), "a"),
+                () -> writer.append(row("/2"), "b"),
+                () -> writer.append(row("/3"), "c"),
+                () -> writer.append(RowBatch.builder(OLD).build(), "d"),
+                () -> writer.append(row("/4")),
+                () -> writer.append(row("/5")));
+        for (var append : appends) {
+            outcomes.add(append.get());
+            clock.runFor(Duration.ofSeconds(1));
+        }
+        return List.copyOf(nodes.requests);
+    }
+
+    @Test
+    void aBacklogGoesAsOneWithItsLastCursorAndEachBatchGetsItsOwnOffset() {
+        var outcomes = new ArrayList<CompletableFuture<Long>>();
+        List<FakeNodes.Request> sent = fallBehind(open(StreamOptions.defaults()), outcomes);
+        assertThat(sent).hasSize(2);
+
+        sent.get(0).answer(new Reply.Appended(1));
+        sent.get(1).answer(new Reply.Appended(2));
+        var joined = (Call.Append) answer(new Reply.Appended(5));
+
+        assertThat(joined.offset()).isEqualTo(2);
+        assertThat(joined.cursor()).isEqualTo("d");
+        assertThat(joined.rows())
+                .isEqualTo(BatchCodec.encode(RowBatch.builder(OLD)
+                        .addRow("/3")
+                        .addRow("/4")
+                        .addRow("/5")
+                        .build()));
+        assertThat(outcomes).extracting(outcome -> outcome.getNow(null)).containsExactly(1L, 2L, 3L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void aBatchThatWasSentIsNeverJoined() {
+        List<FakeNodes.Request> sent = fallBehind(open(StreamOptions.defaults()), new ArrayList<>());
+
+        sent.get(1).answer(Reply.Failure.of(ErrorCode.OFFSET_GAP, "overtaken"));
+        sent.get(0).answer(new Reply.Appended(1));
+        clock.runFor(Duration.ZERO);
+
+        assertThat(nodes.requests).hasSize(4);
+        assertThat(nodes.requests.get(2).calls()).isEqualTo(sent.get(1).calls());
+    }
+
+    @Test
+    void aJoinedBatchThatIsRefusedTakesNoEarlierOneWithIt() {
+        var outcomes = new ArrayList<CompletableFuture<Long>>();
+        List<FakeNodes.Request> sent = fallBehind(open(StreamOptions.defaults()), outcomes);
+        sent.get(0).answer(new Reply.Appended(1));
+        sent.get(1).answer(new Reply.Appended(2));
+        Reply bad = Reply.Failure.of(ErrorCode.BAD_ROWS, "bad");
+
+        answer(bad);
+        nodes.requests.get(3).answer(new Reply.Appended(3));
+        nodes.requests.get(4).answer(new Reply.Appended(3));
+        nodes.requests.get(5).answer(bad);
+        clock.runFor(Duration.ZERO);
+
+        assertThat(outcomes.subList(0, 4))
+                .extracting(outcome -> outcome.getNow(null))
+                .containsExactly(1L, 2L, 3L, 3L);
+        assertThat(outcomes.subList(4, 6)).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    /** Takes batches, also from requests that the client has given up. */
     private static final class OftenFull {
         private final Random random;
         private long stored;
@@ -116,8 +188,9 @@ class StreamWriterTest {
             if (offset > stored) {
                 return Reply.Failure.of(ErrorCode.OFFSET_GAP, "gap");
             }
-            stored = Math.max(stored, offset + 1);
-            return new Reply.Appended(offset + 1);
+            long end = offset + BatchCodec.rowCount(((Call.Append) call).rows());
+            stored = Math.max(stored, end);
+            return new Reply.Appended(end);
         }
     }
 

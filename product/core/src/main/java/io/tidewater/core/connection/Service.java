@@ -1,5 +1,6 @@
 package io.tidewater.core.connection;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Binding;
@@ -30,8 +31,18 @@ public interface Service {
     }
 
     /**
-     * An append of this many bytes, to a stream that has passed {@link #check}, has found no room. {@code letIn} completes when it stops waiting: with true if it is let
-     * in, and with false if it is refused or given up.
+     * Asks a stream's owner to set memory aside for an append of this many bytes. The stream has passed {@link #check},
+     * and the same {@code sender} later comes to {@link #prepare}. The result completes when the append may be sent, or
+     * with a {@link Reply.Failure} or an exception that refuses it. Unless overridden, there is always room.
+     *
+     * @param over completes once the append has been started, or never will be
      */
-    void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn);
+    default CompletableFuture<?> credit(Call.Append stream, int bytes, Sender sender, CompletableFuture<?> over) {
+        return Futures.done();
+    }
+
+    /** Whether the stream's appends go on to another node. */
+    default boolean passesOn(Call.Append stream) {
+        return false;
+    }
 }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,17 @@ public final class Session {
     private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
     private static final long LOOK_AT_DEADLINES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An append's fields and its cursor. */
+    private static final int MOST_BESIDE_ROWS = 32 + Limits.MAX_CURSOR_BYTES;
+
     private final Sessions sessions;
     private final Pipe pipe;
     private final Service service;
     private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
     private final StreamNumbers streams;
+    private final Allowance allowance;
+    private final Map<StreamId, Asks<Unanswered>> asking = new HashMap<>();
+    private @Nullable AppendCount appendCount;
     private @Nullable Object sender;
 
     /** For each stream with an append set aside: ends when its newest has been handed to the node. */
@@ -57,9 +64,15 @@ public final class Session {
     private boolean flushDue;
     private boolean closed;
 
-    private record StreamId(TableName table, String stream) {}
+    private record StreamId(TableName table, String stream) {
+        StreamId(Call.Append append) {
+            this(append.table(), append.stream());
+        }
+    }
 
     private enum Stage {
+        /** It waits for credit behind others of its stream, which have the deadline. */
+        HELD_BACK,
         ASKING,
         /** Its bytes are set aside, and have yet to arrive. */
         AWAITED,
@@ -68,16 +81,17 @@ public final class Session {
 
     private final class Unanswered implements Sender {
         final int id;
-        final Budget.Share share;
         Stage stage = Stage.AWAITED;
         long dueNanos;
         int bytes;
 
         volatile boolean dropped;
 
-        /** The table, for an append. */
-        @Nullable
-        TableName appendsTo;
+        /** What it holds of a budget. An append within the allowance holds nothing there. */
+        Budget.@Nullable Share share;
+
+        int allowedBytes;
+        boolean counted;
 
         /** Its frame has begun. */
         boolean arriving;
@@ -88,13 +102,14 @@ public final class Session {
         @Nullable
         CompletableFuture<?> reply;
 
-        /** For an append that has had to wait for credit. */
-        @Nullable
-        CompletableFuture<Boolean> letIn;
+        /** The stream of an append, while it waits for credit. */
+        StreamNumbers.@Nullable Bound asksFor;
 
-        Unanswered(int id, Budget.Share share) {
+        @Nullable
+        CompletableFuture<Void> creditOver;
+
+        Unanswered(int id) {
             this.id = id;
-            this.share = share;
         }
 
         @Override
@@ -107,9 +122,25 @@ public final class Session {
             return dropped;
         }
 
-        void stopWaiting(boolean goesOn) {
-            if (letIn != null) {
-                letIn.complete(goesOn);
+        /** An ask is not late while its stream's earlier ones are being granted. */
+        boolean isLate(long now) {
+            Long putOff = asksFor == null ? null : asksFor.asksDueNanos;
+            return stage != Stage.HELD_BACK && now - dueNanos >= 0 && (putOff == null || now - putOff >= 0);
+        }
+
+        void endCredit() {
+            if (creditOver != null) {
+                creditOver.complete(null);
+            }
+        }
+
+        void release() {
+            allowance.giveBack(allowedBytes);
+            if (share != null) {
+                share.release();
+            }
+            if (counted && appendCount != null) {
+                appendCount.remove();
             }
         }
     }
@@ -122,17 +153,27 @@ public final class Session {
         int unanswered;
     }
 
-    Session(Sessions sessions, Pipe pipe, Service service) {
+    Session(Sessions sessions, Pipe pipe, Service service, int mostAllowedBytes) {
         this.sessions = sessions;
         this.pipe = pipe;
         this.service = service;
-        this.streams = new StreamNumbers(service, sessions.port.clients());
+        this.streams = new StreamNumbers(service);
+        this.allowance = new Allowance(
+                sessions.port.allowances(),
+                mostAllowedBytes,
+                sessions.loop,
+                bytes -> sessions.post(() -> send(new Frame.Allowance(bytes))));
         this.heardNanos = sessions.loop.nanoTime();
+    }
+
+    int allowanceBytes() {
+        return allowance.bytes();
     }
 
     /** Says whose connection this is, before any frame, so that one token cannot take what others need. */
     public void servesToken(Object token, Budget bindings) {
         sender = token;
+        appendCount = new AppendCount(bindings, token);
         streams.chargeTo(bindings.shareOf(token));
     }
 
@@ -163,6 +204,9 @@ public final class Session {
             Unanswered granted = unanswered.get(id);
             // The frame has a header and a cursor besides the rows that were asked for.
             if (granted == null || granted.stage != Stage.AWAITED || bytes > granted.bytes + FrameReader.SMALL_BYTES) {
+                if (allowance.covers(bytes - MOST_BESIDE_ROWS)) {
+                    return true;
+                }
                 granted = admit(id, sessions.port.clients().shareOf(this), bytes);
             }
             granted.arriving = true;
@@ -201,6 +245,7 @@ public final class Session {
         midFrame = false;
         List.copyOf(unanswered.values()).forEach(this::drop);
         streams.release();
+        allowance.release();
         sessions.forget(this);
     }
 
@@ -227,7 +272,7 @@ public final class Session {
             Budget budget = call instanceof Call.BetweenNodes ? sessions.port.peers() : sessions.port.clients();
             // A ping that was refused would make its sender think that it is cut off.
             entry = call instanceof Call.Ping
-                    ? register(request.id(), budget.shareOf(this))
+                    ? register(request.id())
                     : admit(request.id(), budget.shareOf(this), request.bytes());
         }
         begin(entry, call);
@@ -245,40 +290,90 @@ public final class Session {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED, "a call may have at most " + Limits.MAX_REQUEST_BYTES + " bytes");
         }
-        Unanswered entry = admit(ask.id(), stream.tab.share(), 0);
-        entry.stage = Stage.ASKING;
+        Unanswered entry = registerAppend(ask.id());
+        entry.stage = Stage.HELD_BACK;
         entry.bytes = ask.bytes();
-        boolean granted = entry.share.ask(
-                ask.bytes(),
-                () -> sessions.post(() -> {
-                    if (!entry.dropped) {
-                        entry.stage = Stage.AWAITED;
-                        entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
-                        send(new Frame.Go(entry.id));
+        entry.asksFor = stream;
+        Asks<Unanswered> asks = asking.computeIfAbsent(new StreamId(stream.shared()), _ -> new Asks<>(this::askInTurn));
+        if (asks.isEmpty()) {
+            allowance.fellShortOf(ask.bytes());
+        }
+        asks.add(entry);
+    }
+
+    /** An ask must not pass an earlier append that is still being checked. */
+    private void askInTurn(Unanswered entry) {
+        Call.Append stream = Objects.requireNonNull(entry.asksFor).shared();
+        if (isBehindAnother(stream)) {
+            startInTurn(entry, new StreamId(stream), Futures.completed(() -> askOwner(entry, stream)));
+        } else {
+            askOwner(entry, stream);
+        }
+    }
+
+    /** Room among the node's rows comes first, since that is where a flood waits, and it should hold nothing meanwhile. */
+    private void askOwner(Unanswered entry, Call.Append stream) {
+        CompletableFuture<Void> over = Futures.pending();
+        entry.creditOver = over;
+        entry.stage = Stage.ASKING;
+        entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
+        Futures.done()
+                .thenCompose(_ -> service.credit(stream, entry.bytes, entry, over))
+                .whenComplete((outcome, thrown) -> {
+                    if (thrown != null) {
+                        entry.answer(Reply.Failure.of(thrown));
+                    } else if (outcome instanceof Reply.Failure refusal) {
+                        entry.answer(refusal);
+                    } else {
+                        sessions.post(() -> askPort(entry, stream));
                     }
-                }));
-        if (!granted) {
-            entry.letIn = Futures.pending();
-            service.waits(stream.shared(), ask.bytes(), entry.letIn);
+                });
+    }
+
+    private void askPort(Unanswered entry, Call.Append stream) {
+        if (!entry.dropped) {
+            Budget budget = service.passesOn(stream) ? sessions.port.relayed() : sessions.port.clients();
+            entry.share = budget.shareOf(stream.table()).from(sender);
+            entry.share.ask(entry.bytes, () -> sessions.post(() -> grant(entry)));
+        }
+    }
+
+    private void grant(Unanswered entry) {
+        if (!entry.dropped) {
+            entry.stage = Stage.AWAITED;
+            entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
+            Objects.requireNonNull(entry.asksFor).asksDueNanos = entry.dueNanos;
+            send(new Frame.Go(entry.id));
+            stopAsking(entry);
+        }
+    }
+
+    private void stopAsking(Unanswered entry) {
+        if (entry.asksFor == null || closed) {
+            return;
+        }
+        var stream = new StreamId(entry.asksFor.shared());
+        entry.asksFor = null;
+        Asks<Unanswered> asks = Objects.requireNonNull(asking.get(stream));
+        asks.remove(entry);
+        if (asks.isEmpty()) {
+            asking.remove(stream);
         }
     }
 
     private void append(Frame.Append frame) {
         StreamNumbers.Bound stream = streams.get(frame.stream());
         Call.Append call = stream.complete(frame);
-        Unanswered known = unanswered.get(frame.id());
+        Unanswered entry = unanswered.get(frame.id());
         int bytes = frame.rows().length;
-        Unanswered entry;
-        try {
-            if (known != null && known.stage == Stage.AWAITED && bytes <= known.bytes) {
-                entry = known;
-                entry.share.passTo(call.table());
-            } else {
-                entry = admit(frame.id(), stream.tab.share(), bytes);
-            }
-        } catch (TidewaterException noRoom) {
-            service.waits(stream.shared(), bytes, Futures.completed(false));
-            throw noRoom;
+        if (entry != null && entry.stage == Stage.AWAITED && bytes <= entry.bytes) {
+            Objects.requireNonNull(entry.share).passTo(call.table());
+        } else if (allowance.covers(bytes)) {
+            entry = registerAppend(frame.id());
+            entry.allowedBytes = bytes;
+            allowance.take(bytes);
+        } else {
+            entry = admit(frame.id(), sessions.port.clients().shareOf(call.table()), bytes);
         }
         begin(entry, call);
         boolean aside = bytes > FrameReader.SMALL_BYTES || isBehindAnother(call);
@@ -293,23 +388,26 @@ public final class Session {
     }
 
     private void start(Unanswered entry, Binding binding, Call.Append call, boolean aside) {
-        entry.appendsTo = call.table();
         if (aside) {
             appendAside(entry, binding, call);
         } else {
             service.prepare(binding, call, entry).run();
+            entry.endCredit();
         }
     }
 
     private boolean isBehindAnother(Call.Append call) {
-        return !lastStarts.isEmpty() && lastStarts.containsKey(new StreamId(call.table(), call.stream()));
+        return !lastStarts.isEmpty() && lastStarts.containsKey(new StreamId(call));
     }
 
     /** Large batches are checked side by side on other threads, and still start in their stream's order. */
     private void appendAside(Unanswered entry, Binding binding, Call.Append call) {
-        var stream = new StreamId(call.table(), call.stream());
         CompletableFuture<Runnable> prepared =
                 Futures.supplyAsync(() -> service.prepare(binding, call, entry), sessions.port.bulk());
+        startInTurn(entry, new StreamId(call), prepared).thenRun(entry::endCredit);
+    }
+
+    private CompletableFuture<?> startInTurn(Unanswered entry, StreamId stream, CompletableFuture<Runnable> prepared) {
         CompletableFuture<?> started = Futures.allOf(lastStarts.getOrDefault(stream, Futures.done()), prepared)
                 .handleAsync(
                         (_, _) -> {
@@ -321,19 +419,30 @@ public final class Session {
                         sessions::post);
         lastStarts.put(stream, started);
         started.thenRun(() -> lastStarts.remove(stream, started));
+        return started;
     }
 
     private Unanswered admit(int id, Budget.Share share, int bytes) {
-        Unanswered entry = register(id, share.from(sender));
-        entry.share.addCalls(1);
-        entry.share.addBytes(bytes);
+        Unanswered entry = register(id);
+        entry.share = share.from(sender);
+        share.addCalls(1);
+        share.addBytes(bytes);
         entry.bytes = bytes;
         return entry;
     }
 
-    private Unanswered register(int id, Budget.Share share) {
+    private Unanswered registerAppend(int id) {
+        Unanswered entry = register(id);
+        if (appendCount != null) {
+            appendCount.add();
+            entry.counted = true;
+        }
+        return entry;
+    }
+
+    private Unanswered register(int id) {
         drop(unanswered.get(id));
-        var entry = new Unanswered(id, share);
+        var entry = new Unanswered(id);
         entry.dueNanos = heardNanos + DEADLINE_NANOS;
         unanswered.put(id, entry);
         return entry;
@@ -341,7 +450,6 @@ public final class Session {
 
     private void begin(Unanswered entry, Call<?> call) {
         entry.stage = Stage.RUNNING;
-        entry.stopWaiting(true);
         appendedLast = call instanceof Call.Append;
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
@@ -352,10 +460,6 @@ public final class Session {
     }
 
     private void ended(Unanswered entry, Reply outcome) {
-        if (entry.appendsTo != null) {
-            boolean refused = outcome instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
-            sessions.port.clients().note(entry.appendsTo, entry.bytes, refused);
-        }
         if (!entry.dropped) {
             answer(entry, outcome);
         }
@@ -381,8 +485,9 @@ public final class Session {
         if (entry != null) {
             entry.dropped = true;
             unanswered.remove(entry.id);
-            entry.share.release();
-            entry.stopWaiting(false);
+            entry.release();
+            entry.endCredit();
+            stopAsking(entry);
             if (entry.company != null) {
                 entry.company.unanswered--;
             }
@@ -439,12 +544,17 @@ public final class Session {
     private void enforceDeadlines(long now) {
         boolean stalled = now - heardNanos >= DEADLINE_NANOS;
         boolean abandoned = stalled && midFrame;
-        for (Unanswered late : unanswered.values().stream()
-                .filter(entry -> now - entry.dueNanos >= 0)
-                .toList()) {
+        for (Unanswered late :
+                unanswered.values().stream().filter(entry -> entry.isLate(now)).toList()) {
             switch (late.stage) {
                 case RUNNING -> answer(late, Reply.Failure.of(Deadlines.missed()));
-                case ASKING -> answer(late, Reply.Failure.of(ErrorCode.BUSY, "the node has no room (request-memory)"));
+                case HELD_BACK -> {}
+                case ASKING ->
+                    answer(
+                            late,
+                            Reply.Failure.of(
+                                    ErrorCode.BUSY,
+                                    "the node has no room (" + (late.share == null ? "row" : "request") + "-memory)"));
                 case AWAITED -> {
                     abandoned |= stalled;
                     // Only the credit lapses. An append that is merely slow is taken as one that did not ask.

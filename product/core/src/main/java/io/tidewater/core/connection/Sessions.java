@@ -20,8 +20,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The connections of one of a node's socket threads. They share one timer, and one wake-up for many replies. */
 public final class Sessions {
-    /** More than most jobs send a node between two acknowledgements, so that few appends wait for a round trip. */
+    /** The most that a client's {@link Allowance} grows to. Beside this many bytes, asking costs little. */
     public static final int ALLOWANCE_BYTES = 256 << 10;
+
+    /** Another node's connection carries the appends of many jobs. */
+    private static final int ALLOWANCES_OF_A_NODE = 16;
 
     private static final Duration TICK = Duration.ofMillis(50);
 
@@ -33,10 +36,33 @@ public final class Sessions {
      *
      * @param peers bounds the calls that only nodes make, which clients must not be able to crowd out
      * @param bulk checks the rows of large appends
-     * @param allowanceBytes the rows that a connection may have unanswered without asking
+     * @param allowances backs what connections may send without asking
+     * @param relayed bounds the granted appends that are passed on. They hold their owner's credit while they wait for
+     *     it, so if it were {@code clients}, two nodes could each wait for the other
+     * @param allowanceBytes the most that one of them may
      */
     public record Port(
-            String address, RouteFeed routes, Budget clients, Budget peers, Executor bulk, int allowanceBytes) {}
+            String address,
+            RouteFeed routes,
+            Budget clients,
+            Budget peers,
+            Budget allowances,
+            Budget relayed,
+            Executor bulk,
+            int allowanceBytes) {
+        /** With as much memory for allowances, and for relayed appends, as for clients' other calls. */
+        public Port(String address, RouteFeed routes, Budget clients, Budget peers, Executor bulk, int allowanceBytes) {
+            this(
+                    address,
+                    routes,
+                    clients,
+                    peers,
+                    new Budget(clients.maxBytes(), 0),
+                    new Budget(clients.maxBytes(), 0),
+                    bulk,
+                    allowanceBytes);
+        }
+    }
 
     final Port port;
     final Scheduler loop;
@@ -60,12 +86,12 @@ public final class Sessions {
     /** Greets a client. {@code listens} is false for another node, which has its own view of the routes. */
     public Session open(Pipe pipe, Service service, boolean listens) {
         announce();
-        var session = new Session(this, pipe, service);
+        var session = new Session(this, pipe, service, port.allowanceBytes() * (listens ? 1 : ALLOWANCES_OF_A_NODE));
         if (listens) {
             open.add(session);
             session.told = routes;
         }
-        session.send(new Frame.Hello(port.address(), port.allowanceBytes(), routes));
+        session.send(new Frame.Hello(port.address(), session.allowanceBytes(), routes));
         flush();
         return session;
     }

@@ -21,7 +21,6 @@ final class StreamNumbers {
     private static final int FREE_BYTES = 22 << 10;
 
     private final Service service;
-    private final Budget appends;
     private Budget.@Nullable Share share;
     private long bytes;
     private long chargedUpTo = FREE_BYTES;
@@ -32,12 +31,14 @@ final class StreamNumbers {
     static final class Bound {
         private final Call.Append shared;
         final Binding binding;
-        final Budget.Tab tab;
 
-        private Bound(Call.Append shared, Budget appends) {
+        /** A deadline after its latest grant of credit. */
+        @Nullable
+        Long asksDueNanos;
+
+        private Bound(Call.Append shared) {
             this.shared = shared;
             this.binding = new Binding(shared);
-            this.tab = appends.openTab(shared.table());
         }
 
         Call.Append shared() {
@@ -49,8 +50,7 @@ final class StreamNumbers {
         }
     }
 
-    StreamNumbers(Service service, Budget appends) {
-        this.appends = appends;
+    StreamNumbers(Service service) {
         this.service = service;
     }
 
@@ -72,7 +72,6 @@ final class StreamNumbers {
     }
 
     void release() {
-        Arrays.stream(bound).forEach(StreamNumbers::close);
         bound = new Object[0];
         if (share != null) {
             share.release();
@@ -91,7 +90,7 @@ final class StreamNumbers {
             return;
         }
         requireValid(number);
-        put(number, new Bound(shared, appends));
+        put(number, new Bound(shared));
     }
 
     void spoil(int number, Reply.Failure why) {
@@ -120,18 +119,11 @@ final class StreamNumbers {
         }
     }
 
-    private static void close(@Nullable Object value) {
-        if (value instanceof Bound stream) {
-            stream.tab.close();
-        }
-    }
-
     private void put(int number, Object value) {
         if (number >= bound.length) {
             bound = Arrays.copyOf(bound, Math.min(service.streamNumbers(), 2 * number + 2));
         }
         bytes += sizeOf(value) - sizeOf(bound[number]);
-        close(bound[number]);
         bound[number] = value;
     }
 

@@ -6,6 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's part of the node's room for rows that are not merged yet. */
 public interface RowMemory {
+    /** One tablet's appends that wait for room. */
+    interface Line {
+        TableName table();
+
+        /** Lets some in if there is room for them, and returns whether it did. */
+        boolean takeTurn();
+
+        boolean isEmpty();
+
+        long waitingBytes();
+    }
+
     /** Reports the memory of the records that are on their way into the log. */
     void queued(long bytes);
 
@@ -21,12 +33,24 @@ public interface RowMemory {
     /** Whether rows should be packed now rather than when they are due. */
     boolean isShort();
 
+    /** Whether even tables that write little will soon have to wait. */
+    boolean isNearlyFull();
+
     /** Why the shard may take no more rows into memory for now, if it may not. */
     @Nullable
     String lackOfMemory();
 
-    /** The most that one tablet may hold in memory for now. */
-    long mostLoggedByATablet();
+    /** The most that one tablet may be promised, and the most that it may hold while memory is short. */
+    long mostForATablet();
+
+    /** Whether some memory is free, but only for tables that have lately had less than this one. */
+    boolean isKeptForOthers(TableName table, long waitingBytes);
+
+    /** Counts an append against its table's share. */
+    void letIn(TableName table, int rowBytes);
+
+    /** Gives the line turns, among those of all shards, until it is empty. */
+    void await(Line line);
 
     /** Why a tablet of this table, with so many bytes unmerged, must merge before it takes more, if it must. */
     @Nullable

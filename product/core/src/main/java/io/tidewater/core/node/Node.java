@@ -27,6 +27,7 @@ import io.tidewater.core.runtime.Sender;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.Ask;
 import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Request;
@@ -159,13 +160,19 @@ public final class Node {
         return Objects.requireNonNull(routes.current().runOf(address), "the node has not started");
     }
 
-    /** Counts an append that the port has no room for. See {@link io.tidewater.core.connection.Service#waits}. */
-    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
-        inbox.runSoon(() -> {
-            if (started) {
-                controller().shardRouter().waits(stream, bytes, letIn);
-            }
-        });
+    /** See {@link io.tidewater.core.connection.Service#credit}. */
+    public CompletableFuture<Reply> credit(Call.Append stream, int bytes, CompletableFuture<?> over) {
+        CompletableFuture<Reply> reply = Futures.pending();
+        CompletableFuture<Void> ended = Futures.pending();
+        var ask = new Ask(stream, bytes, Sender.of(reply), ended);
+        inbox.runNow(
+                taskFor(stream, ask.sender(), () -> controller().shardRouter().accept(ask)));
+        // Through the inbox, so that the append gets to the shard before its credit ends.
+        over.thenRun(() -> inbox.runSoon(() -> {
+            reply.cancel(false);
+            ended.complete(null);
+        }));
+        return reply;
     }
 
     /** After {@link #start}: completes once the shards that the node's last run died with are served, or after 12 s. */

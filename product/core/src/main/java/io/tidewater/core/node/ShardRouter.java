@@ -10,6 +10,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Arrival;
+import io.tidewater.core.shard.Ask;
 import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.Shard;
@@ -67,13 +68,6 @@ final class ShardRouter {
         }
     }
 
-    /** Notes an append that waits at the port, if its shard is here. */
-    void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
-        if (claims.stateOf(map.shardAt(stream.position())) instanceof Claims.Serving(Shard shard)) {
-            shard.waits(stream, bytes, letIn);
-        }
-    }
-
     /** Looks again at the calls that wait for a shard whose state has changed. */
     void release(ShardId id) {
         takeHeld(id).forEach(this::accept);
@@ -82,6 +76,7 @@ final class ShardRouter {
     private void serve(Shard shard, Arrival arrival) {
         try {
             CompletableFuture<Reply> served = switch (arrival) {
+                case Ask ask -> shard.credit(ask);
                 case Delivery append -> shard.append(append);
                 case Request request -> shard.serve(request);
             };
@@ -105,6 +100,7 @@ final class ShardRouter {
         } else if (!arrival.sender().hasLeft()) {
             if (code == ErrorCode.INTERNAL) {
                 Call<?> call = switch (arrival) {
+                    case Ask ask -> ask.stream();
                     case Delivery append -> append.call();
                     case Request request -> request.call();
                 };

@@ -1,22 +1,33 @@
 package io.tidewater.core.pool;
 
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.runtime.Turn;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a node's writers must wait, so that memory is bounded by settings whatever the store or the pool do. */
+/**
+ * Decides when a node's writers must wait, and who goes next, so that memory is bounded by settings whatever the store or
+ * the pool do. The more a table has lately been let in, the more memory it must leave free. So the greedy ones level out
+ * at equal shares, and the others still find room while packing pauses (journal/decisions/shard/the-node-pulls.md).
+ */
 final class Backlog {
     /** Past half the budget, a tablet that holds this fraction of it waits, and leaves the rest to the others. */
     private static final int GREEDY_DIVISOR = 16;
@@ -24,6 +35,20 @@ final class Backlog {
     /** Shards have this fraction of the memory, on top if need be, whatever another bucket's are stuck with. */
     private static final int RESERVE_DIVISOR = 4;
 
+    /** What the greediest table leaves free. Packing starts at half, so it is under way before anybody waits. */
+    private static final double MOST_LEFT_FREE = 3 / 8.0;
+
+    /** So a flood pauses when checkpoints begin, and leaves them the cores, but goes on if they never end. */
+    private static final double MOST_LEFT_FREE_FOR_CHECKPOINTS = 1 / 2.0;
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+    private record Ranked(RowMemory.Line line, double greed) {}
+
+    private final Scheduler loop;
+    private final BooleanSupplier hasCheckpoints;
+    private final Appetites appetites;
+    private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
     private final ObjectStore store;
     private final Duration logStall;
@@ -34,8 +59,13 @@ final class Backlog {
 
     private long memoryBytes;
     private long unmergedBytes;
+    private boolean lookDue;
+    private volatile boolean wanted;
 
-    Backlog(Settings settings, ObjectStore store) {
+    Backlog(Settings settings, ObjectStore store, Scheduler loop, BooleanSupplier hasCheckpoints) {
+        this.hasCheckpoints = hasCheckpoints;
+        this.loop = loop;
+        this.appetites = new Appetites(settings.memoryBytes() / 16);
         this.settings = settings;
         this.store = store;
         this.logStall = new Timing(settings.failureTimeout()).logStall();
@@ -56,6 +86,40 @@ final class Backlog {
                 .sum();
     }
 
+    /** Whether appends wait for packs and passes, or soon will. Any thread may ask. */
+    boolean isMemoryWanted() {
+        return wanted;
+    }
+
+    private boolean isShort() {
+        return memoryBytes > settings.memoryBytes() / 2;
+    }
+
+    private double greedOf(TableName table, long waitingBytes) {
+        return appetites.greedOf(table, (double) waitingBytes / Turn.BYTES);
+    }
+
+    private void lookSoon() {
+        wanted = memoryBytes > (1 - MOST_LEFT_FREE) * settings.memoryBytes() || !lines.isEmpty();
+        if (!lookDue && !lines.isEmpty()) {
+            lookDue = true;
+            loop.schedule(BETWEEN_LOOKS, this::giveTurns);
+        }
+    }
+
+    private void giveTurns() {
+        lookDue = false;
+        List<Ranked> moving = lines.stream()
+                .map(line -> new Ranked(line, greedOf(line.table(), line.waitingBytes())))
+                .sorted(Comparator.comparingDouble(Ranked::greed))
+                .collect(Collectors.toCollection(ArrayList::new));
+        while (!moving.isEmpty()) {
+            moving.removeIf(next -> !next.line().takeTurn());
+        }
+        lines.removeIf(RowMemory.Line::isEmpty);
+        lookSoon();
+    }
+
     private final class Lease implements RowMemory {
         private final String log;
         private final int bucket;
@@ -65,6 +129,11 @@ final class Backlog {
         private long logged;
         private long unmerged;
         private boolean closed;
+
+        // As of the last survey.
+        private boolean stranded;
+        private long othersHold;
+        private long surveyDueNanos = loop.nanoTime();
 
         Lease(String log) {
             this.log = log;
@@ -86,6 +155,7 @@ final class Backlog {
                 memoryBytes += nowLogged - logged;
                 unmerged = nowUnmerged;
                 logged = nowLogged;
+                lookSoon();
             }
         }
 
@@ -115,7 +185,12 @@ final class Backlog {
 
         @Override
         public boolean isShort() {
-            return memoryBytes > settings.memoryBytes() / 2;
+            return Backlog.this.isShort();
+        }
+
+        @Override
+        public boolean isNearlyFull() {
+            return memoryBytes > settings.memoryBytes() / 4 * 3;
         }
 
         @Override
@@ -123,26 +198,66 @@ final class Backlog {
             if (!isShort()) {
                 return null;
             }
-            List<Duration> silences = store.silences();
-            if (isStranded(silences)) {
+            survey();
+            if (stranded) {
                 return "this node holds " + memoryBytes + " bytes of rows, and the bucket of " + log
                         + " does not answer";
             }
-            long stranded = leases.stream()
-                    .filter(each -> each.isStranded(silences))
-                    .mapToLong(Lease::heldBytes)
-                    .sum();
-            long othersHold = Math.max(stranded, mostHeldInAnotherBucket());
-            long budget = settings.memoryBytes();
-            return memoryBytes - Math.max(0, othersHold - (budget - budget / RESERVE_DIVISOR)) > budget
+            return fractionFree() < 0
                     ? "this node holds " + memoryBytes
                             + " bytes of rows that the store has not taken or that are not packed yet"
                     : null;
         }
 
         @Override
-        public long mostLoggedByATablet() {
-            return isShort() ? settings.memoryBytes() / GREEDY_DIVISOR : Long.MAX_VALUE;
+        public long mostForATablet() {
+            return settings.memoryBytes() / GREEDY_DIVISOR;
+        }
+
+        @Override
+        public boolean isKeptForOthers(TableName table, long waitingBytes) {
+            if (!isShort()) {
+                return false;
+            }
+            survey();
+            double free = fractionFree();
+            double most = hasCheckpoints.getAsBoolean() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
+            return !stranded && free >= 0 && free < most * greedOf(table, waitingBytes);
+        }
+
+        /** While there is plenty, nobody's share matters, and an append is spared the look-ups. */
+        @Override
+        public void letIn(TableName table, int rowBytes) {
+            if (isShort()) {
+                appetites.add(table, Turn.costOf(rowBytes));
+            }
+        }
+
+        @Override
+        public void await(Line line) {
+            lines.add(line);
+            lookSoon();
+        }
+
+        /** Of the room that other buckets' shards leave to those of this one's. */
+        private double fractionFree() {
+            long room = Math.max(settings.memoryBytes() - othersHold, settings.memoryBytes() / RESERVE_DIVISOR);
+            return 1 - (double) (memoryBytes - othersHold) / room;
+        }
+
+        /** It walks all shards, so it is not done for every append. */
+        private void survey() {
+            if (loop.nanoTime() - surveyDueNanos < 0) {
+                return;
+            }
+            surveyDueNanos = loop.nanoTime() + BETWEEN_LOOKS.toNanos();
+            List<Duration> silences = store.silences();
+            stranded = isStranded(silences);
+            long allStranded = leases.stream()
+                    .filter(each -> each.isStranded(silences))
+                    .mapToLong(Lease::heldBytes)
+                    .sum();
+            othersHold = Math.max(allStranded, mostHeldInAnotherBucket());
         }
 
         /** Past half the budget, a table waits if it cannot be merged, or holds more than is left for all the others. */

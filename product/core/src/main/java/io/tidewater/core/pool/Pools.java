@@ -17,10 +17,10 @@ public final class Pools {
 
     public Pools(Settings settings, Environment env) {
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
-        backlog = new Backlog(settings, env.store());
+        backlog = new Backlog(settings, env.store(), env.loop(), () -> workers().hasCheckpoints());
         state = new StateBudget(settings);
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
-        workers = new WorkerPool(settings, env.loop(), env.workers());
+        workers = new WorkerPool(settings, env.loop(), new Urgently(env, backlog::isMemoryWanted));
         packs = new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16);
     }
 

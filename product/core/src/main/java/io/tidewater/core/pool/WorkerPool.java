@@ -190,6 +190,11 @@ public final class WorkerPool implements Workers {
         return !triggered.isEmpty();
     }
 
+    /** Whether a checkpoint's pass is queued or under way. */
+    boolean hasCheckpoints() {
+        return triggered.size() + triggeredStarted > 0;
+    }
+
     @Override
     public boolean isInBurst() {
         return triggered.size() + triggeredStarted > workers;

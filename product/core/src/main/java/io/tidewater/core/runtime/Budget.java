@@ -6,12 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  * One token can speak for any number of owners, so a sender who holds little may overdraw a little. Thread-safe.
  */
 public final class Budget {
-    /** A table that was told to wait would otherwise have all that it may hold read again, only to be refused. */
-    private static final long FIRST_AFTER_REFUSAL = 1 << 20;
-
-    private static final int MOST_REFUSED_REMEMBERED = 4096;
-
     /** Owners that wait are looked at again once this much has come free, and not for every small append. */
     private static final long WORTH_A_LOOK = 64 << 10;
 
@@ -36,7 +29,6 @@ public final class Budget {
     private final int maxCalls;
     private final Map<Object, Account> accounts = new HashMap<>();
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
-    private final SequencedMap<Object, Long> earnedSinceRefusal = new LinkedHashMap<>();
     private final Map<Object, Spender> senders = new HashMap<>();
     private long bytes;
 
@@ -51,38 +43,13 @@ public final class Budget {
         final Object owner;
         final Deque<Share> asks = new ArrayDeque<>(0);
         long bytes;
-        int tabs;
 
         Account(Object owner) {
             this.owner = owner;
         }
 
         boolean isUnused() {
-            return tabs == 0 && bytes == 0 && asks.isEmpty();
-        }
-    }
-
-    /** Keeps an owner's account until it is closed, so that its shares need not look it up. */
-    public final class Tab {
-        private final Account account;
-
-        private Tab(Account account) {
-            this.account = account;
-        }
-
-        /** As {@link #shareOf} gives. */
-        public Share share() {
-            var share = new Share(account.owner);
-            share.account = account;
-            return share;
-        }
-
-        /** Call it once. Shares keep what they hold. */
-        public void close() {
-            synchronized (Budget.this) {
-                account.tabs--;
-                forgetIfUnused(account);
-            }
+            return bytes == 0 && asks.isEmpty();
         }
     }
 
@@ -100,6 +67,10 @@ public final class Budget {
     /** For the calls that only nodes make, of which each tablet has about one under way. */
     public static Budget forPeers() {
         return new Budget(256 << 20, 1_000_000);
+    }
+
+    public long maxBytes() {
+        return maxBytes;
     }
 
     public synchronized long bytes() {
@@ -124,27 +95,9 @@ public final class Budget {
         return new Share(owner);
     }
 
-    public synchronized Tab openTab(Object owner) {
-        Account account = accounts.computeIfAbsent(owner, Account::new);
-        account.tabs++;
-        return new Tab(account);
-    }
-
     private void forgetIfUnused(Account account) {
         if (account.isUnused()) {
             accounts.remove(account.owner, account);
-        }
-    }
-
-    /** Notes how an owner's append ended: stored, or refused for now. */
-    public synchronized void note(Object owner, long appendBytes, boolean refused) {
-        if (refused) {
-            earnedSinceRefusal.putLast(owner, FIRST_AFTER_REFUSAL);
-            if (earnedSinceRefusal.size() > MOST_REFUSED_REMEMBERED) {
-                earnedSinceRefusal.pollFirstEntry();
-            }
-        } else if (!earnedSinceRefusal.isEmpty()) {
-            earnedSinceRefusal.computeIfPresent(owner, (_, earned) -> earned > maxBytes ? null : earned + appendBytes);
         }
     }
 
@@ -170,10 +123,7 @@ public final class Budget {
     }
 
     private boolean mayGrant(Account account, Share share) {
-        long more = share.asked;
-        return hasRoom(account.bytes, share, more)
-                && (account.bytes == 0
-                        || account.bytes + more <= earnedSinceRefusal.getOrDefault(account.owner, Long.MAX_VALUE));
+        return hasRoom(account.bytes, share, share.asked);
     }
 
     /** Owners take turns, and each one's asks keep their order. */
@@ -242,6 +192,17 @@ public final class Budget {
                     expect(more);
                     hold(open(), more);
                 }
+            }
+        }
+
+        /** For what can be done without, so finding no room is no refusal. */
+        public boolean tryAddBytes(long more) {
+            synchronized (Budget.this) {
+                boolean fits = !released && hasRoom(bytesOf(owner), this, more);
+                if (fits) {
+                    hold(open(), more);
+                }
+                return fits;
             }
         }
 

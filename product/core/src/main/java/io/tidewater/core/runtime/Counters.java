@@ -8,7 +8,8 @@ public final class Counters {
     public enum Count {
         APPENDS("Batches acknowledged, repeats included"),
         ROWS("Rows stored in the log"),
-        APPENDS_REFUSED("Batches told to wait because of the backlog"),
+        APPENDS_DELAYED("Batches that had to wait for room in the node"),
+        APPENDS_REFUSED("Batches answered with busy, because no room came free"),
         LARGE_BATCHES("Batches stored as packs of their own, beside the log"),
         LOG_OBJECTS("Log objects written"),
         SEALS("Seal calls"),

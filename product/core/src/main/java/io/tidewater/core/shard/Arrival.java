@@ -3,7 +3,7 @@ package io.tidewater.core.shard;
 import io.tidewater.core.runtime.Sender;
 
 /** What is on its way to the shard that holds a position of the hash space. */
-public sealed interface Arrival permits Delivery, Request {
+public sealed interface Arrival permits Ask, Delivery, Request {
     long position();
 
     Sender sender();

@@ -18,4 +18,9 @@ public record Delivery(
         @Nullable KnownTablet tablet,
         LogRecord.@Nullable Append checked,
         Sender sender)
-        implements Arrival {}
+        implements Arrival {
+    /** What its rows take in memory, as far as that is known. */
+    int bytes() {
+        return checked == null ? call.rows().length : checked.batch().length;
+    }
+}

@@ -22,8 +22,9 @@ import io.tidewater.core.shard.deletion.AncestorCleaner;
 import io.tidewater.core.shard.deletion.OrphanSweeper;
 import io.tidewater.core.shard.deletion.PartCollector;
 import io.tidewater.core.shard.deletion.TrashCollector;
+import io.tidewater.core.shard.ingest.Admission;
+import io.tidewater.core.shard.ingest.Backpressure;
 import io.tidewater.core.shard.ingest.OfferedLoad;
-import io.tidewater.core.shard.ingest.WaitingAppends;
 import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.merge.Stager;
@@ -57,7 +58,7 @@ public final class Shard {
 
     private final ShardContext context;
     private final OfferedLoad load;
-    private final WaitingAppends waiting;
+    private final Admission admission;
     private final Merger merger;
     private final MergeTrigger mergeTrigger;
     private final Packer packer;
@@ -79,7 +80,6 @@ public final class Shard {
         context = new ShardContext(
                 manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
         load = new OfferedLoad(node.env().loop());
-        waiting = new WaitingAppends(node.env().loop(), load);
         context.log().onClose(leases::close);
         context.log().beforeEachWrite(node.fetchCalls());
         new StateQuota(context, leases.state()).start();
@@ -88,13 +88,15 @@ public final class Shard {
         var publisher = new Publisher(context, waiters);
         merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
         mergeTrigger = new MergeTrigger(context, leases.workers(), merger, publisher);
-        packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows()::isShort);
+        packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
         new TrashCollector(context).start();
         new OrphanSweeper(context).start();
         context.chores().repeat(context.settings().sweepInterval(), context::lookForSuccessor);
         new AncestorCleaner(context).start();
-        new StallMonitor(context, merger, waiting).start();
+        var backpressure = new Backpressure(context, leases.rows(), mergeTrigger);
+        admission = new Admission(context, leases.rows(), backpressure, load);
+        new StallMonitor(context, merger, admission).start();
         lacks = new Scrubber(context);
         lacks.start();
 
@@ -107,8 +109,8 @@ public final class Shard {
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(context, lookup, merger, publisher, waiters);
-        streams =
-                new StreamCalls(context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load);
+        streams = new StreamCalls(
+                context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks);
     }
 
@@ -165,6 +167,11 @@ public final class Shard {
         return atHand != null
                 ? streams.append(append, atHand)
                 : reinstaller.before(append.call(), () -> streams.append(append, null));
+    }
+
+    /** Completes once memory has been set aside for an append. */
+    public CompletableFuture<Reply> credit(Ask ask) {
+        return admission.ask(ask.stream(), ask.bytes(), ask.over());
     }
 
     /** Either side may be the one that slept through {@code accept-loss}. If this one did, its write fails and tells it so. */
@@ -263,11 +270,6 @@ public final class Shard {
         return load.isDivisible();
     }
 
-    /** Counts an append that the node's port has no room for, until {@code letIn} says whether it comes. */
-    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
-        waiting.add(stream, bytes, letIn);
-    }
-
     /** How long the log object that is being stored has taken so far. */
     public Duration waitingForStore() {
         return log().waitingForStore();
@@ -302,7 +304,7 @@ public final class Shard {
     /** A failing pass is often why appends are refused, so both are told. */
     private @Nullable String problem() {
         return Stream.concat(
-                        Stream.concat(streams.refusal().stream(), waiting.problem().stream()),
+                        admission.problem().stream(),
                         Stream.concat(merger.causes().stream(), lacks.problem().stream())
                                 .limit(1))
                 .reduce((refusal, cause) -> refusal + "; " + cause)

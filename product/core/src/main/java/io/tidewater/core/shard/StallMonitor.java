@@ -5,7 +5,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.ingest.WaitingAppends;
+import io.tidewater.core.shard.ingest.Admission;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Manifest;
@@ -29,15 +29,15 @@ final class StallMonitor {
 
     private final ShardContext context;
     private final Merger merger;
-    private final WaitingAppends waiting;
+    private final Admission admission;
     private final Agenda agenda;
     private Map<String, Debt> debts = new LinkedHashMap<>();
     private Map<String, Debt> earlier = new LinkedHashMap<>();
 
-    StallMonitor(ShardContext context, Merger merger, WaitingAppends waiting) {
+    StallMonitor(ShardContext context, Merger merger, Admission admission) {
         this.context = context;
         this.merger = merger;
-        this.waiting = waiting;
+        this.admission = admission;
         this.agenda = context.newAgenda();
     }
 
@@ -57,8 +57,9 @@ final class StallMonitor {
                     manifest.position(),
                     "the store has not taken its next object");
         }
-        waiting.forEachTable((table, letIn) ->
-                owe("appending to " + table, table, letIn, "other calls leave no room in the node (request-memory)"));
+        admission
+                .waits()
+                .forEach(wait -> owe("appending to " + wait.table(), wait.table(), wait.letIn(), wait.cause()));
         agenda.round(context.env().loop().wallMillis(), this::lookAt);
         earlier.values().forEach(paid -> paid.work().end());
         return Futures.done();

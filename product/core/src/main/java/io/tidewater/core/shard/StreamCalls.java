@@ -14,7 +14,7 @@ import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.rows.RowChecker;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.ingest.Backpressure;
+import io.tidewater.core.shard.ingest.Admission;
 import io.tidewater.core.shard.ingest.LargeBatches;
 import io.tidewater.core.shard.ingest.OfferedLoad;
 import io.tidewater.core.shard.ingest.SchemaFeed;
@@ -22,7 +22,6 @@ import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Stager;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,16 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
 final class StreamCalls {
-
-    /** Longer than a client waits between tries, so that the status does not flicker while one is being refused. */
-    private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
-
     private final ShardContext context;
     private final Lookup lookup;
     private final RowChecker checker;
     private final DecodeTurns decodeQueue;
     private final SchemaFeed schemas;
-    private final Backpressure backpressure;
+    private final Admission admission;
     private final MergeTrigger mergeTrigger;
     private final LargeBatches batches;
     private final Stager stager;
@@ -48,9 +43,6 @@ final class StreamCalls {
 
     private final Opens opens;
     private long rowsCounted;
-    private boolean provingClaim;
-    private @Nullable String lastRefusal;
-    private long refusedAtNanos;
 
     StreamCalls(
             ShardContext context,
@@ -58,13 +50,14 @@ final class StreamCalls {
             Leases leases,
             Stager stager,
             MergeTrigger mergeTrigger,
-            OfferedLoad load) {
+            OfferedLoad load,
+            Admission admission) {
         this.context = context;
         this.lookup = lookup;
         this.checker = new RowChecker(context.env().decoder());
         this.decodeQueue = leases.decoding();
         this.schemas = new SchemaFeed(context.manifest(), leases.schemas());
-        this.backpressure = new Backpressure(context, leases.rows(), mergeTrigger);
+        this.admission = admission;
         this.mergeTrigger = mergeTrigger;
         this.batches = new LargeBatches(context, leases.rows(), leases.workers());
         this.stager = stager;
@@ -123,23 +116,28 @@ final class StreamCalls {
     /** @param atHand from {@link #tabletAtHand} */
     CompletableFuture<Reply> append(Delivery append, @Nullable Tablet atHand) {
         Call.Append call = append.call();
-        LogRecord.Append checked = append.checked();
-        load.offered(append.position(), checked == null ? call.rows().length : checked.batch().length);
+        boolean credited = admission.arrived(call, append.position(), append.bytes());
         return atHand != null
-                ? admit(call, checked, atHand)
+                ? admit(append, credited, atHand)
                 : lookup.expected(RowChecker.refOf(call), tablet -> hasSchemaOf(call, tablet))
-                        .thenCompose(tablet -> admit(call, checked, tablet));
+                        .thenCompose(tablet -> admit(append, credited, tablet));
     }
 
     private static boolean hasSchemaOf(Call.Append call, Tablet tablet) {
         return call.schemaId() <= tablet.definition().schemaId();
     }
 
-    private CompletableFuture<Reply> admit(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet) {
-        String refusal = backpressure.refusalFor(tablet);
-        if (refusal != null) {
-            return Futures.completed(refuse(refusal));
-        }
+    private CompletableFuture<Reply> admit(Delivery append, boolean credited, Tablet tablet) {
+        CompletableFuture<Reply> wait =
+                credited ? null : admission.enter(append.call(), append.bytes(), tablet, append.sender());
+        return wait == null
+                ? take(append.call(), append.checked(), tablet)
+                : wait.thenCompose(outcome -> outcome instanceof Reply.Failure
+                        ? Futures.completed(outcome)
+                        : take(append.call(), append.checked(), tablet));
+    }
+
+    private CompletableFuture<Reply> take(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet) {
         boolean holds = checked != null
                 && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
         LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
@@ -156,15 +154,16 @@ final class StreamCalls {
 
     private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet) {
         if (!decodeQueue.hasRoomFor(call)) {
-            return Futures.completed(refuse("batches that are large or grow much when decoded are waiting their turn"));
+            return Futures.completed(
+                    admission.refuse("batches that are large or grow much when decoded are waiting their turn"));
         }
         List<Schema> known = tablet.definition().schemas();
         return decodeQueue.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
-            String refusal = backpressure.refusalFor(tablet);
-            if (refusal != null) {
+            Optional<Reply> refusal = admission.refusalToGrow(tablet);
+            if (refusal.isPresent()) {
                 decodeQueue.endTurnSoon();
-                return Futures.completed(refuse(refusal));
+                return Futures.completed(refusal.get());
             }
             return context.env()
                     .offload(() -> checker.checkInFull(call, known))
@@ -198,25 +197,5 @@ final class StreamCalls {
         rowsCounted += added;
         context.counters().add(Counters.Count.ROWS, added);
         load.stored(added);
-    }
-
-    /** Why appends are being told to wait, if any are. */
-    Optional<String> refusal() {
-        boolean recent = context.env().loop().nanoTime() - refusedAtNanos < REFUSAL_LINGERS.toNanos();
-        return Optional.ofNullable(backpressure.stall())
-                .or(() -> Optional.ofNullable(recent ? lastRefusal : null))
-                .map("appends are told to wait, because "::concat);
-    }
-
-    /** A node that only refused would never write, and so never learn that it has lost its claim (rule R6). */
-    private Reply refuse(String why) {
-        if (!provingClaim) {
-            provingClaim = true;
-            context.log().barrier(Pace.GATHER).whenComplete((_, _) -> provingClaim = false);
-        }
-        lastRefusal = why;
-        refusedAtNanos = context.env().loop().nanoTime();
-        context.counters().increment(Counters.Count.APPENDS_REFUSED);
-        return Reply.Failure.of(ErrorCode.BUSY, why);
     }
 }

@@ -147,9 +147,6 @@ class GreedyClientsTest {
         public CompletableFuture<? extends Reply> answer(Call<?> call) {
             return CompletableFuture.completedFuture(new Reply.Appended(1));
         }
-
-        @Override
-        public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
     }
 
     /** Tasks run on the calling thread, and every timer is due at the next second. */

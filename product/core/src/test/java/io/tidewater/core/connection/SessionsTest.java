@@ -104,9 +104,6 @@ class SessionsTest {
         public CompletableFuture<? extends Reply> answer(Call<?> call) {
             return CompletableFuture.completedFuture(new Reply.Done());
         }
-
-        @Override
-        public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
     }
 
     /** Time stands still, and tasks run on the calling thread. */

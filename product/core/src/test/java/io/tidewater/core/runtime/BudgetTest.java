@@ -28,21 +28,6 @@ class BudgetTest {
     }
 
     @Test
-    void anOwnerHasOneAccountWhetherItsSharesComeByTabOrByName() {
-        Budget.Tab tab = budget.openTab("orders");
-        ask("orders", MIB).release();
-        Budget.Share byTab = tab.share();
-        byTab.addBytes(MIB);
-        ask("orders", 2 * MIB);
-        assertThat(budget.bytesOf("orders")).isEqualTo(3 * MIB);
-
-        tab.close();
-        assertThat(budget.bytesOf("orders")).isEqualTo(3 * MIB);
-        byTab.release();
-        assertThat(budget.bytesOf("orders")).isEqualTo(2 * MIB);
-    }
-
-    @Test
     void tablesThatAreStuckLeaveRoomForAnother() {
         flood("stuck");
         assertThat(budget.bytes()).isEqualTo(60 * MIB);
@@ -65,18 +50,6 @@ class BudgetTest {
         small.release();
 
         assertThat(granted).containsExactly(small, huge);
-    }
-
-    @Test
-    void aTableThatWasToldToWaitIsGrantedAsMuchMoreAsItStores() {
-        budget.note("full", MIB, true);
-        flood("full");
-        assertThat(budget.bytes()).isEqualTo(MIB);
-
-        budget.note("full", MIB, false);
-        granted.getFirst().release();
-
-        assertThat(budget.bytes()).isEqualTo(2 * MIB);
     }
 
     @Test

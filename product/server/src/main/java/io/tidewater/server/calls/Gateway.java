@@ -73,8 +73,18 @@ public final class Gateway {
             }
 
             @Override
-            public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
-                node.waits(stream, bytes, letIn);
+            public CompletableFuture<?> credit(
+                    Call.Append stream, int bytes, Sender sender, CompletableFuture<?> over) {
+                checkPeer(stream);
+                Route route = relay == null ? null : relay.routeOf(stream.position());
+                return relay != null && route != null
+                        ? relay.ask(route, stream, bytes, sender, over)
+                        : node.credit(stream, bytes, over);
+            }
+
+            @Override
+            public boolean passesOn(Call.Append stream) {
+                return relay != null && relay.routeOf(stream.position()) != null;
             }
 
             @Override

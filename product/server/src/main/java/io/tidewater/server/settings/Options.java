@@ -74,12 +74,12 @@ public final class Options {
             "request-memory",
             Kind.SIZE,
             "",
-            "Bytes of unanswered calls. A table gets half at most, and then waits. Unset, a 32nd of the heap.");
+            "Bytes of unanswered calls. A table gets half at most, and then waits. As much again backs the appends that clients send without asking. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,
             "100000",
-            "Calls and requests that may await an answer at once, past which they get `busy`.");
+            "Calls and requests that may await an answer at once, past which they get `busy`. Appends on a connection do not count.");
     public static final Setting<Integer> CONNECTIONS = add(
             "connections",
             Kind.COUNT,

@@ -98,13 +98,13 @@ final class ProtocolOptions {
                     Kind.SIZE,
                     Settings::tabletBacklogBytes,
                     Settings.Builder::tabletBacklogBytes,
-                    "A tablet's unmerged rows, past which its appends get `busy`, so that one table cannot fill a node."),
+                    "A tablet's unmerged rows, past which its appends wait, so that one table cannot fill a node."),
             tunable(
                     "node-backlog",
                     Kind.SIZE,
                     Settings::backlogBytes,
                     Settings.Builder::backlogBytes,
-                    "A node's unmerged rows. Past half of it, a table gets `busy` if its passes fail or it holds more than is left."),
+                    "A node's unmerged rows. Past half of it, a table waits if its passes fail or it holds more than is left."),
             tunable(
                     "retention",
                     Kind.DURATION,

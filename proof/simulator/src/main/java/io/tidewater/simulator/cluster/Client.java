@@ -43,7 +43,8 @@ import java.util.stream.Stream;
 public final class Client {
     /**
      * Taken off a batch on its way out. Given no cursor at all, the library would repeat an earlier one, which a writer
-     * over plain HTTP need not do.
+     * over plain HTTP need not do. It is followed by the sequence and the text of the writer's last real cursor, which stays if
+     * that batch has been joined with this one.
      */
     private static final String NO_CURSOR = "no cursor";
 
@@ -108,7 +109,8 @@ public final class Client {
         Caller eavesdropper = new Caller() {
             @Override
             public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
-                if (call instanceof Call.Append append && NO_CURSOR.equals(append.cursor())) {
+                if (call instanceof Call.Append append
+                        && String.valueOf(append.cursor()).startsWith(NO_CURSOR)) {
                     @SuppressWarnings("unchecked") // The call is an append, so R is its reply.
                     var bare = (Call.Routed<R>) withoutCursor(append);
                     return router.call(bare);
@@ -128,18 +130,9 @@ public final class Client {
     }
 
     private static Call.Append withoutCursor(Call.Append call) {
-        return new Call.Append(
-                call.table(),
-                call.tableId(),
-                call.tablet(),
-                call.stream(),
-                call.token(),
-                call.offset(),
-                call.sequence(),
-                call.schemaId(),
-                null,
-                call.format(),
-                call.rows());
+        String[] earlier = String.valueOf(call.cursor()).split("/", -1);
+        String cursor = Long.parseLong(earlier[1]) >= call.sequence() ? earlier[2] : null;
+        return call.withBatch(call.offset(), call.sequence(), cursor, call.rows());
     }
 
     public CompletableFuture<Receipt> checkpoint(TableName table) {
@@ -220,6 +213,8 @@ public final class Client {
     public final class Writer {
         private final StreamWriter stream;
         private final Session session;
+        private long sequence;
+        private String noCursor = NO_CURSOR + "/0/";
         private final long openedAt;
 
         private Writer(StreamWriter stream, Session session, long openedAt) {
@@ -245,7 +240,12 @@ public final class Client {
         public CompletableFuture<Long> append(int rows, boolean savesCursor) {
             Batch batch = auditors.ledger().send(session, rows, savesCursor);
             return CompletableFuture.completedFuture(Rows.batch(stream.schema(), batch.firstId(), rows))
-                    .thenCompose(made -> stream.append(made, savesCursor ? batch.cursor() : NO_CURSOR))
+                    .thenCompose(made -> {
+                        var stored = stream.append(made, savesCursor ? batch.cursor() : noCursor);
+                        sequence++;
+                        noCursor = savesCursor ? NO_CURSOR + "/" + sequence + "/" + batch.cursor() : noCursor;
+                        return stored;
+                    })
                     .thenApply(offset -> {
                         auditors.ledger().acknowledged(batch);
                         return offset;

@@ -57,8 +57,15 @@ final class NodePort implements Network.Port {
             public void check(Call<?> call) {}
 
             @Override
-            public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
-                node.waits(stream, bytes, letIn);
+            public CompletableFuture<?> credit(
+                    Call.Append stream, int bytes, Sender sender, CompletableFuture<?> over) {
+                Route route = direct ? null : relay.routeOf(stream.position());
+                return route != null ? relay.ask(route, stream, bytes, sender, over) : node.credit(stream, bytes, over);
+            }
+
+            @Override
+            public boolean passesOn(Call.Append stream) {
+                return !direct && relay.routeOf(stream.position()) != null;
             }
 
             @Override

@@ -69,7 +69,10 @@ class ConnectionTest {
         story.await(writer.append(1));
 
         assertThat(connectionsOpenedBy(story.client)).isEqualTo(opened);
-        assertThat(story.count(Counters.Count.APPENDS)).isEqualTo(5);
+        assertThat(story.count(Counters.Count.APPENDS))
+                .as("two singly, and three joined")
+                .isEqualTo(3);
+        assertThat(story.count(Counters.Count.ROWS)).isEqualTo(5);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.world.StoreRequest;
@@ -28,7 +29,7 @@ class LongQueueTest {
 
     @AutoClose
     private final Story story =
-            new Story(Story.hasty().mergeBytes(20_000).memoryBytes(150_000).packInterval(Duration.ofSeconds(100)), 1);
+            new Story(Story.hasty().mergeBytes(20_000).memoryBytes(240_000).packInterval(Duration.ofSeconds(100)), 1);
 
     @Test
     void everyJobThatAddsTheSameColumnIsAnswered() {
@@ -64,7 +65,8 @@ class LongQueueTest {
                 .mapToObj(i -> story.ask(owner, append(table, token, LARGE + i, 1)))
                 .toList();
         story.pass(1);
-        assertThat(answered(replies))
+        assertThat(answered(replies)).isZero();
+        assertThat(story.count(Counters.Count.APPENDS_DELAYED))
                 .as("they wait, until they fill the memory")
                 .isBetween(1L, QUEUED / 2L);
 

@@ -76,9 +76,6 @@ final class Outsider implements AutoCloseable {
         public void check(Call<?> call) {}
 
         @Override
-        public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
-
-        @Override
         public CompletableFuture<? extends Reply> answer(Call<?> call) {
             return node.handle(call);
         }

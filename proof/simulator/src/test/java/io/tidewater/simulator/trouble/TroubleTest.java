@@ -29,7 +29,7 @@ class TroubleTest {
 
     @Test
     @ExpectedToFail(
-            value = "K32: refusing an append costs as much as storing it",
+            value = "K32: a flood slows the checkpoints of other tables",
             withExceptions = MultipleFailuresError.class)
     void twiceTheCapacityIsWorkedOffAtFullSpeedAndSparesOtherTables() {
         var saturated = new Rig(OVERLOADED_NODES);

@@ -47,13 +47,25 @@ public final class Backpressure {
                 : null;
     }
 
-    /** Why the tablet takes no rows for now, if it does not. */
+    /** Whether what holds the tablet up has failed, and is not merely busy. */
+    public boolean isBroken(Tablet tablet) {
+        return context.logIsStuck() || (mergeTrigger.cannotMerge(tablet) && excessBacklog(tablet) != null);
+    }
+
+    /** Why the tablet's next rows must wait, if they must. */
+    public @Nullable String obstacleFor(Tablet tablet, long waitingBytes) {
+        return memory.isKeptForOthers(tablet.ref().table(), waitingBytes) && !context.logIsStuck()
+                ? "rows come faster than they can be packed, and what is left of row-memory is kept for quieter tables"
+                : refusalFor(tablet);
+    }
+
+    /** Why the tablet can take no rows for now, even if it is its turn. */
     public @Nullable String refusalFor(Tablet tablet) {
         String refusal = stall();
         if (refusal == null) {
             refusal = memory.lackOfMemory();
         }
-        if (refusal == null && tablet.generations().loggedBytes() > memory.mostLoggedByATablet()) {
+        if (refusal == null && memory.isShort() && tablet.generations().loggedBytes() > memory.mostForATablet()) {
             refusal = tablet + " is being written faster than its rows can be packed";
         }
         if (refusal == null) {

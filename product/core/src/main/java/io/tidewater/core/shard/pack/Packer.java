@@ -6,6 +6,7 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Trimmer;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,25 +52,30 @@ public final class Packer {
     private final Environment env;
     private final Workers pool;
     private final Trimmer trimmer;
-    private final BooleanSupplier memoryIsShort;
+    private final RowMemory memory;
     private CompletableFuture<Void> round = Futures.done();
     private long snapshotPosition;
     private long dueNanos;
     private long shortUntilNanos;
+
+    /** When it last saw the node without a burst of checkpoints. */
+    private long calmNanos;
+
     private boolean saving;
     private boolean mayBeUntrimmed;
 
     /** From a snapshot's first attempt until one is stored. */
     private Stalls.@Nullable Work trimming;
 
-    public Packer(ShardContext context, Workers pool, long snapshotPosition, BooleanSupplier memoryIsShort) {
+    public Packer(ShardContext context, Workers pool, long snapshotPosition, RowMemory memory) {
         this.context = context;
         this.manifest = context.manifest();
         this.env = context.env();
         this.trimmer = new Trimmer(env, context.counters());
         this.snapshotPosition = snapshotPosition;
         this.mayBeUntrimmed = snapshotPosition > 0;
-        this.memoryIsShort = memoryIsShort;
+        this.memory = memory;
+        this.calmNanos = env.loop().nanoTime();
         this.pool = pool;
         context.log().onClose(this::endTrimming);
     }
@@ -127,11 +132,12 @@ public final class Packer {
     }
 
     private CompletableFuture<Void> packIfDue() {
+        ageOfBurstNanos();
         long interval = context.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
         boolean due = env.loop().nanoTime() - dueNanos >= 0;
         if (hasRows
-                ? due || memoryIsShort.getAsBoolean()
+                ? due || memory.isShort()
                 : due && (trimming != null || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
             return pack();
         }
@@ -150,7 +156,7 @@ public final class Packer {
 
     private CompletableFuture<Void> packNext(Queue<Tablet> tablets, Due latest) {
         // Order on the workers' threads is not enough: most of a burst's work is handshakes and uploads, on others.
-        if (pool.isInBurst() && env.loop().nanoTime() < latest.nanos() && !memoryIsShort.getAsBoolean()) {
+        if (yieldsToBurst(latest)) {
             return context.resume(env.loop().sleep(LOOK_AGAIN)).thenCompose(_ -> packNext(tablets, latest));
         }
         var sources = new ArrayList<PackBuilder.Source>();
@@ -182,6 +188,20 @@ public final class Packer {
                 .thenCompose(_ -> packNext(tablets, latest));
     }
 
+    /** While memory is short, a pause holds up only the tables that flood the node, and so frees their share of the cores too. */
+    private boolean yieldsToBurst(Due latest) {
+        boolean isNew = ageOfBurstNanos() < Due.UNHURRIED.toNanos();
+        return pool.isInBurst()
+                && (memory.isShort()
+                        ? isNew && !memory.isNearlyFull()
+                        : env.loop().nanoTime() < latest.nanos());
+    }
+
+    private long ageOfBurstNanos() {
+        calmNanos = pool.isInBurst() ? calmNanos : env.loop().nanoTime();
+        return env.loop().nanoTime() - calmNanos;
+    }
+
     private void addSources(Tablet tablet, List<PackBuilder.Source> sources) {
         for (Generation generation : tablet.generations().unmerged()) {
             if (!generation.logged().isEmpty()) {
@@ -195,9 +215,9 @@ public final class Packer {
         }
     }
 
-    /** A burst of checkpoints goes first, unless appends are about to be refused for lack of memory. */
+    /** A burst of checkpoints goes first, unless every table is about to wait for memory. */
     private Due due() {
-        return Due.in(memoryIsShort.getAsBoolean() ? Duration.ZERO : Due.UNHURRIED, env.loop());
+        return Due.in(memory.isNearlyFull() ? Duration.ZERO : Due.UNHURRIED, env.loop());
     }
 
     /** Packing does not wait for a snapshot, which frees no memory. */

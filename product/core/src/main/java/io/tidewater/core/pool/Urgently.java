@@ -1,0 +1,54 @@
+package io.tidewater.core.pool;
+
+import io.tidewater.core.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Where packs and passes compute. They yield to appends, until it is they that appends depend on for memory. Then they
+ * run at the appends' own priority, on other threads, since a thread cannot raise its priority again. Thread-safe.
+ */
+final class Urgently implements Executor {
+    private final Environment env;
+    private final BooleanSupplier memoryIsWanted;
+    private final Queue<Runnable> queued = new ArrayDeque<>();
+    private int running;
+
+    Urgently(Environment env, BooleanSupplier memoryIsWanted) {
+        this.env = env;
+        this.memoryIsWanted = memoryIsWanted;
+    }
+
+    @Override
+    public void execute(Runnable slice) {
+        if (!memoryIsWanted.getAsBoolean()) {
+            env.workers().execute(slice);
+            return;
+        }
+        synchronized (this) {
+            queued.add(slice);
+        }
+        startNext();
+    }
+
+    /** One for each core at most, so that a log object still finds a thread free. */
+    private void startNext() {
+        Runnable slice;
+        synchronized (this) {
+            if (running >= env.cores() || queued.isEmpty()) {
+                return;
+            }
+            running++;
+            slice = queued.remove();
+        }
+        env.background().execute(() -> {
+            slice.run();
+            synchronized (this) {
+                running--;
+            }
+            startNext();
+        });
+    }
+}

@@ -1,0 +1,371 @@
+package io.tidewater.core.shard.ingest;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.lease.RowMemory;
+import io.tidewater.core.log.ShardLog.Pace;
+import io.tidewater.core.rows.RowChecker;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Sender;
+import io.tidewater.core.runtime.Turn;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Tablet;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a shard's appends into the node's memory. One that finds no room waits in its tablet's line, and so does an ask
+ * for credit, whose rows stay with the client. A line's streams take turns, and each keeps its order. Runs on the loop.
+ */
+public final class Admission {
+    /** A backfill waits all the time, briefly, and that is no problem. */
+    private static final Duration WORTH_TELLING = Duration.ofSeconds(5);
+
+    /** A line that has not moved for this long is refused, so that its writers hear why before their calls' deadline. */
+    private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(15);
+
+    /** Longer than a client waits between tries, so that the status does not flicker while one is being refused. */
+    private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
+
+    private static final Duration BEFORE_PROVING_CLAIM = Duration.ofSeconds(1);
+    private static final Reply LET_IN = new Reply.Done();
+    private static final String AT_THE_PORT = "other calls leave no room in the node (request-memory)";
+
+    /** A table whose appends are waiting. {@code letIn} rises whenever one of them gets in. */
+    public record Wait(TableName table, long letIn, String cause) {}
+
+    private final ShardContext context;
+    private final RowMemory memory;
+    private final Backpressure backpressure;
+    private final OfferedLoad load;
+    private final Map<TabletRef, Line> lines = new LinkedHashMap<>();
+    private boolean provingClaim;
+    private @Nullable String lastRefusal;
+    private long refusedAtNanos;
+    private long letIn;
+
+    public Admission(ShardContext context, RowMemory memory, Backpressure backpressure, OfferedLoad load) {
+        this.context = context;
+        this.memory = memory;
+        this.backpressure = backpressure;
+        this.load = load;
+        context.log().onClose(() -> List.copyOf(lines.values()).forEach(Line::sendOn));
+    }
+
+    /** Counts an append that has come, and says whether it has credit, with which it goes on at once. */
+    public boolean arrived(Call.Append call, long position, int bytes) {
+        Line line = lines.isEmpty() ? null : lines.get(RowChecker.refOf(call));
+        boolean credited = line != null && line.redeem(call, bytes);
+        load.offered(position, bytes);
+        return credited;
+    }
+
+    /**
+     * Gives nothing if an append without credit may go on at once. Otherwise it may once the result completes, unless
+     * that is with a failure to answer it with.
+     *
+     * @param bytes what its rows take in memory
+     */
+    public @Nullable CompletableFuture<Reply> enter(Call.Append call, int bytes, Tablet tablet, Sender sender) {
+        Line line = lines.isEmpty() ? null : lines.get(tablet.ref());
+        if ((line == null || line.waiting.isEmpty()) && backpressure.obstacleFor(tablet, bytes) == null) {
+            memory.letIn(tablet.ref().table(), bytes);
+            return null;
+        }
+        return lineOf(tablet.ref()).join(new Waiter(call.stream(), bytes, false, sender::hasLeft));
+    }
+
+    /** Completes once memory is set aside for the append, which is until {@code over} completes, or with a failure. */
+    public CompletableFuture<Reply> ask(Call.Append stream, int bytes, CompletableFuture<?> over) {
+        load.offered(stream.position(), bytes);
+        var ask = new Waiter(stream.stream(), bytes, true, over::isDone);
+        Line line = lineOf(RowChecker.refOf(stream));
+        CompletableFuture<Reply> outcome = line.join(ask);
+        over.thenRun(() -> line.withdraw(ask));
+        return outcome;
+    }
+
+    /** For a batch that was let in by its size as sent, and is about to grow: its refusal, if the room has gone since. */
+    public Optional<Reply> refusalToGrow(Tablet tablet) {
+        return Optional.ofNullable(backpressure.refusalFor(tablet)).map(this::refuse);
+    }
+
+    /** Answers an append that cannot wait. */
+    public Reply refuse(String why) {
+        proveClaim();
+        lastRefusal = why;
+        refusedAtNanos = now();
+        context.counters().increment(Counters.Count.APPENDS_REFUSED);
+        return Reply.Failure.of(ErrorCode.BUSY, why);
+    }
+
+    /** Why appends are held up, if any have been for long. */
+    public Optional<String> problem() {
+        boolean recent = now() - refusedAtNanos < REFUSAL_LINGERS.toNanos();
+        return Optional.ofNullable(backpressure.stall())
+                .or(() -> Optional.ofNullable(recent ? lastRefusal : null))
+                .map("appends are told to wait, because "::concat)
+                .or(() -> lines.values().stream()
+                        .filter(Line::hasWaitedLong)
+                        .findFirst()
+                        .map(line -> "appends to " + line.table() + " have waited over " + WORTH_TELLING.toSeconds()
+                                + " s, because " + line.cause()));
+    }
+
+    public List<Wait> waits() {
+        List.copyOf(lines.values()).forEach(Line::forgetIfIdle);
+        var byTable = new LinkedHashMap<TableName, Wait>();
+        lines.values()
+                .forEach(line ->
+                        byTable.putIfAbsent(line.table(), new Wait(line.table(), line.lastLetIn, line.cause())));
+        return List.copyOf(byTable.values());
+    }
+
+    private Line lineOf(TabletRef tablet) {
+        return lines.computeIfAbsent(tablet, Line::new);
+    }
+
+    /** A node that let nothing in would never write, and so never learn that it has lost its claim (rule R6). */
+    private void proveClaim() {
+        if (!provingClaim) {
+            provingClaim = true;
+            context.log().barrier(Pace.GATHER).whenComplete((_, _) -> provingClaim = false);
+        }
+    }
+
+    private long now() {
+        return context.env().loop().nanoTime();
+    }
+
+    private final class Waiter {
+        final String stream;
+        final int bytes;
+        final boolean isAsk;
+        final BooleanSupplier hasLeft;
+        final long sinceNanos = now();
+        final CompletableFuture<Reply> outcome = Futures.pending();
+
+        Waiter(String stream, int bytes, boolean isAsk, BooleanSupplier hasLeft) {
+            this.stream = stream;
+            this.bytes = bytes;
+            this.isAsk = isAsk;
+            this.hasLeft = hasLeft;
+        }
+
+        boolean hasWaitedLong() {
+            return now() - sinceNanos > WORTH_TELLING.toNanos();
+        }
+
+        void addTo(Map<String, SequencedSet<Waiter>> byStream) {
+            byStream.computeIfAbsent(stream, _ -> new LinkedHashSet<>()).add(this);
+        }
+
+        boolean removeFrom(Map<String, SequencedSet<Waiter>> byStream) {
+            SequencedSet<Waiter> own = byStream.get(stream);
+            boolean removed = own != null && own.remove(this);
+            if (own != null && own.isEmpty()) {
+                byStream.remove(stream);
+            }
+            return removed;
+        }
+    }
+
+    private final class Line implements RowMemory.Line {
+        private final TabletRef ref;
+
+        /** The first stream has the next turn. */
+        private final SequencedMap<String, SequencedSet<Waiter>> waiting = new LinkedHashMap<>();
+
+        /** The asks that have been granted, and whose appends have yet to come. */
+        private final Map<String, SequencedSet<Waiter>> promised = new HashMap<>();
+
+        private long waitingBytes;
+        private long promisedBytes;
+        private @Nullable String obstacle;
+        private boolean refusing;
+        private long movedNanos;
+        private long keptUntilNanos = now();
+        private long lastLetIn = letIn;
+
+        Line(TabletRef ref) {
+            this.ref = ref;
+        }
+
+        @Override
+        public TableName table() {
+            return ref.table();
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return waiting.isEmpty();
+        }
+
+        @Override
+        public long waitingBytes() {
+            return waitingBytes;
+        }
+
+        CompletableFuture<Reply> join(Waiter waiter) {
+            boolean first = waiting.isEmpty();
+            waiter.addTo(waiting);
+            waitingBytes += waiter.bytes;
+            if (first) {
+                movedNanos = refusing ? movedNanos : now();
+                if (!takeTurn()) {
+                    memory.await(this);
+                }
+            }
+            if (!waiter.outcome.isDone()) {
+                context.counters().increment(Counters.Count.APPENDS_DELAYED);
+            }
+            return waiter.outcome;
+        }
+
+        @Override
+        public boolean takeTurn() {
+            if (waiting.isEmpty()) {
+                return false;
+            }
+            // It is left to the append to find out what has become of a tablet that is not here.
+            Tablet tablet = context.manifest().find(ref);
+            obstacle = tablet == null ? null : backpressure.obstacleFor(tablet, waitingBytes);
+            if (tablet != null && obstacle != null) {
+                standStill(tablet, obstacle);
+                return false;
+            }
+            refusing = false;
+            movedNanos = now();
+            if (promisedBytes > memory.mostForATablet()) {
+                return false;
+            }
+            var turn = waiting.firstEntry();
+            waiting.putLast(turn.getKey(), turn.getValue());
+            long left = Math.min(Turn.BYTES, memory.mostForATablet());
+            while (left >= 0 && !turn.getValue().isEmpty()) {
+                left -= Turn.costOf(turn.getValue().getFirst().bytes);
+                admit(turn.getValue().getFirst());
+            }
+            return true;
+        }
+
+        /** Nobody is kept waiting for what has failed: its writers should hear why. */
+        private void standStill(Tablet tablet, String why) {
+            long stood = now() - movedNanos;
+            if (backpressure.isBroken(tablet) || stood > LONGEST_STANDSTILL.toNanos()) {
+                refusing = true;
+                keptUntilNanos = now() + REFUSAL_LINGERS.toNanos();
+                takeAll().forEach(waiter -> waiter.outcome.complete(refuse(why)));
+            } else if (stood > BEFORE_PROVING_CLAIM.toNanos()) {
+                proveClaim();
+            }
+        }
+
+        private void admit(Waiter waiter) {
+            leave(waiter);
+            if (waiter.hasLeft.getAsBoolean()) {
+                waiter.outcome.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the sender has stopped waiting"));
+                return;
+            }
+            memory.letIn(table(), waiter.bytes);
+            if (waiter.isAsk) {
+                waiter.addTo(promised);
+                promise(waiter.bytes);
+            } else {
+                lastLetIn = ++letIn;
+            }
+            waiter.outcome.complete(LET_IN);
+        }
+
+        /** Whether the append has credit. If so, nothing of its stream that came before it is left behind. */
+        boolean redeem(Call.Append call, int bytes) {
+            SequencedSet<Waiter> granted = promised.get(call.stream());
+            if (granted == null || granted.getFirst().bytes < call.rows().length) {
+                return false;
+            }
+            Waiter ask = granted.getFirst();
+            ask.removeFrom(promised);
+            promise(-ask.bytes);
+            load.countedAlready(ask.bytes);
+            if (bytes > ask.bytes) {
+                memory.letIn(table(), bytes - ask.bytes);
+            }
+            lastLetIn = ++letIn;
+            SequencedSet<Waiter> earlier = waiting.get(call.stream());
+            if (earlier != null) {
+                earlier.stream().filter(waiter -> !waiter.isAsk).toList().forEach(this::admit);
+            }
+            takeTurn();
+            forgetIfIdle();
+            return true;
+        }
+
+        void withdraw(Waiter ask) {
+            boolean granted = ask.removeFrom(promised);
+            if (granted) {
+                promise(-ask.bytes);
+            }
+            // After a long wait its client is about to ask again, and the table is as stuck as before.
+            if ((granted || leave(ask)) && ask.hasWaitedLong()) {
+                keptUntilNanos = now() + REFUSAL_LINGERS.toNanos();
+            }
+        }
+
+        /** The shard is served elsewhere now, or by its children. */
+        void sendOn() {
+            var moved = new TidewaterException(ErrorCode.MOVED, context.log().whyClosed());
+            takeAll().forEach(waiter -> waiter.outcome.completeExceptionally(moved));
+        }
+
+        private boolean leave(Waiter waiter) {
+            boolean waited = waiter.removeFrom(waiting);
+            waitingBytes -= waited ? waiter.bytes : 0;
+            return waited;
+        }
+
+        private List<Waiter> takeAll() {
+            List<Waiter> all =
+                    waiting.values().stream().flatMap(SequencedSet::stream).toList();
+            waiting.values().forEach(SequencedSet::clear);
+            waiting.clear();
+            waitingBytes = 0;
+            return all;
+        }
+
+        private void promise(long moreBytes) {
+            promisedBytes += moreBytes;
+            memory.countWaiting(moreBytes);
+        }
+
+        void forgetIfIdle() {
+            if (waiting.isEmpty() && promised.isEmpty() && now() - keptUntilNanos >= 0) {
+                lines.remove(ref, this);
+            }
+        }
+
+        boolean hasWaitedLong() {
+            return Stream.concat(waiting.values().stream(), promised.values().stream())
+                    .anyMatch(stream -> stream.getFirst().hasWaitedLong());
+        }
+
+        String cause() {
+            return obstacle == null ? AT_THE_PORT : obstacle;
+        }
+    }
+}

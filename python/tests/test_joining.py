@@ -1,0 +1,107 @@
+"""A stream that is behind sends its waiting batches as one."""
+
+import asyncio
+from random import Random
+
+import pyarrow as pa
+import pytest
+from fake_clock import FakeClockLoop
+from test_full_node import Node
+from test_native import draw, draw_field
+
+from tidewater import ErrorCode, TidewaterError
+from tidewater._batches import Batch, encode
+from tidewater._joining import can_join, join
+from tidewater._native import Encoder
+from tidewater._pipeline import Pipeline
+from tidewater._protocol import Message
+from tidewater._router import Router
+
+BAD = -1
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_joined_native_batches_are_the_bytes_of_all_their_rows(seed: int) -> None:
+    random = Random(seed)
+    schema = pa.schema([draw_field(random, f"c{at}", 3) for at in range(4)])
+    encoder = Encoder(schema)
+    parts = [
+        [{field.name: draw(random, field) for field in schema} for _ in range(random.choice([0, 1, 3, 9]))]
+        for _ in range(5)
+    ]
+    batches = [batch for part in parts if (batch := encoder.encode(part)) is not None]
+
+    assert len(batches) == len(parts)
+    assert join(batches) == encoder.encode([row for part in parts for row in part])
+
+
+def numbers(*values: int, name: str = "n") -> Batch:
+    return next(encode(pa.table({name: pa.array(values, pa.int64())}), divisible=False))
+
+
+def test_only_batches_of_the_same_columns_and_format_are_joined() -> None:
+    native = Encoder(pa.schema({"n": pa.int64()})).encode([{"n": 1}])
+
+    assert native is not None
+    assert not can_join(numbers(1), native)
+    assert not can_join(numbers(1), numbers(1, name="other"))
+    assert can_join(native, numbers())
+
+
+class SlowNode(Node):
+    def __init__(self, seconds: float) -> None:
+        super().__init__(lambda: False, lambda: seconds)
+        self.stored: list[tuple[list[int], str | None]] = []
+        self.in_order = asyncio.Lock()
+
+    async def reply_to(self, call: Message) -> Message:
+        if call["op"] != "append":
+            return await super().reply_to(call)
+        async with self.in_order:
+            await asyncio.sleep(self.delay())
+        values = pa.ipc.open_stream(call["rows"]).read_all()["n"].to_pylist()
+        if BAD in values:
+            return {"result": "error", "code": "bad_rows", "message": f"row {values.index(BAD)}"}
+        if call["offset"] != self.next_offset:
+            return {"result": "error", "code": "offset_gap", "message": "gap"}
+        self.stored.append((values, call["cursor"]))
+        self.next_offset += len(values)
+        return {"result": "appended", "next_offset": self.next_offset}
+
+
+def write_each_second(node: Node, batches: list[tuple[list[int], str | None]]) -> list[int | TidewaterError]:
+    outcomes: asyncio.Queue[int | TidewaterError] = asyncio.Queue()
+
+    async def run() -> list[int | TidewaterError]:
+        pipeline = await Pipeline.open(Router(["a"], node, Random(1), None), "web.clicks", "job", 0)
+        for values, cursor in batches:
+            pipeline.submit(numbers(*values), cursor, outcomes.put_nowait)
+            await asyncio.sleep(1)
+        async with asyncio.timeout(3600):
+            return [await outcomes.get() for _ in batches]
+
+    with asyncio.Runner(loop_factory=FakeClockLoop) as runner:
+        return runner.run(run())
+
+
+BATCHES: list[tuple[list[int], str | None]] = [([1], "a"), ([2], "b"), ([3], "c"), ([], "d"), ([4, 5], None)]
+
+
+def test_a_node_that_keeps_up_gets_each_batch_as_it_comes() -> None:
+    write_each_second(node := SlowNode(0.3), BATCHES)
+
+    assert node.stored == BATCHES
+
+
+def test_a_backlog_goes_as_one_with_its_last_cursor_and_each_batch_gets_its_own_offset() -> None:
+    assert write_each_second(node := SlowNode(10), BATCHES) == [101, 102, 103, 103, 105]
+    assert node.stored == [([1], "a"), ([2], "b"), ([3, 4, 5], "d")]
+
+
+def test_a_bad_batch_takes_no_earlier_one_with_it() -> None:
+    outcomes = write_each_second(node := SlowNode(10), [*BATCHES, ([BAD], "e"), ([6], "f")])
+
+    assert outcomes[:5] == [101, 102, 103, 103, 105]
+    failures = [(each.code, each.message) for each in outcomes if isinstance(each, TidewaterError)]
+    assert failures == [(ErrorCode.BAD_ROWS, "row 0")] * 2
+    assert node.stored[-1] == ([4, 5], "d")
