@@ -18,7 +18,7 @@ from ._tables import Table
 
 # Each batch becomes data files of its own. Rows up to this size need no part: they go with their commit.
 BATCH_BYTES = 8 << 20
-_BATCHES_AT_ONCE = 4
+_BATCHES_AT_ONCE = 8
 
 # Each piece repeats the schema, so many small ones are joined as they gather.
 _MOST_PIECES = 256

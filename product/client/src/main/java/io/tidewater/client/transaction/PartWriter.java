@@ -28,7 +28,7 @@ public final class PartWriter {
     /** Each batch becomes data files of its own. Rows up to this size need no part: they go with their commit. */
     public static final int BATCH_BYTES = 8 << 20;
 
-    private static final int BATCHES_AT_ONCE = 4;
+    private static final int BATCHES_AT_ONCE = 8;
 
     /** {@code weight} is what the rows take at a node, where a null is more than the bit that it is here. */
     private record Piece(EncodedBatch rows, long weight) {}
