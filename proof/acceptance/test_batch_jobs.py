@@ -20,7 +20,7 @@ import whole_job
 from conftest import running
 from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, DevCluster
-from repairs import post, stop_nodes
+from repairs import delete, post, stop_nodes
 from test_backup import NEW, VAULT, connect, serve
 
 HEAP_MIB = 384
@@ -213,3 +213,26 @@ def test_cursors_and_parts_outlive_a_restore(frail: FrailCluster) -> None:
             assert out.cursor == "in the backup"
             assert out.commit(cursor="again", parts=[later]) == 2
         assert sorted(client.scan("web.out").to_polars()["id"]) == [0, 1]
+
+
+def test_a_restore_from_an_older_version_tells_of_the_staged_commits_that_it_lacks(frail: FrailCluster) -> None:
+    """Their rows are of no generation, and the name of a load such as `append --atomic` is gone."""
+    frail.start_nodes()
+    with connect(frail) as client:
+        versions = []
+        for table in ("web.named", "web.unnamed"):
+            client.create_table(table, {"id": "int64"})
+            for number in range(2):
+                client.transaction(table, "job").commit(parts=[client.stage(table, [{"id": number}])])
+            versions.append("objects/" + client.checkpoint(table).metadata_location.partition("objects/")[2])
+        client.delete_transaction("web.unnamed", "job")
+    stop_nodes(frail)
+    delete(frail, versions)
+
+    restore = "restore", "--from", frail.env["TIDEWATER_STORE"], "--store", NEW
+    refused = frail.run(*restore, expect=1)
+    assert all(table in refused.stdout + refused.stderr for table in (b"web.named", b"web.unnamed"))
+    frail.run(*restore, "--yes")
+    serve(frail, NEW)
+    with connect(frail) as client, pytest.raises(tidewater.TidewaterError, match="stopped after a loss"):
+        client.transaction("web.named", "job")

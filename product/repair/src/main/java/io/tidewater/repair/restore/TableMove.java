@@ -168,21 +168,29 @@ final class TableMove implements BaseCopier.Target {
         Map<Integer, Long> held = version.map(BaseCopier.Outline::generations).orElse(Map.of());
         BaseTable base = version.map(BaseCopier.Outline::base)
                 .orElseGet(() -> new BaseTable(old.base().metadataKey(), null, null, false));
-        return new TableImage(table, base.on(timelineOf(version, old.base().timeline())), old.tablets())
-                .withTablets(tablet -> {
-                    TabletImage fitted = tablet.fittedTo(
-                            held.getOrDefault(tablet.index(), 0L),
-                            old.definition().tablets());
-                    if (tablet.transactions().stream().anyMatch(entry -> !entry.stopped())) {
-                        fitted = fitted.withTransactions(SavedTransaction::asStopped)
-                                .withStaged(List.of())
-                                .withFlaw(
-                                        "the base table is another version than its home named, so its transactions' cursors may not match its rows");
-                    }
-                    return fitted.flaws().equals(tablet.flaws())
-                            ? fitted
-                            : fitted.withFlaw(String.valueOf(cause.getMessage()));
-                });
+        TableImage fitted = new TableImage(
+                        table, base.on(timelineOf(version, old.base().timeline())), old.tablets())
+                .withTablets(tablet -> withoutTrustInCommits(tablet.fittedTo(
+                        held.getOrDefault(tablet.index(), 0L), old.definition().tablets())));
+        // Staged rows are of no generation, so only the sequence shows that they are gone.
+        if (fitted.flaws().equals(old.flaws())
+                && fitted.base().timeline().sequence() < old.base().timeline().sequence()) {
+            fitted = fitted.withTablets(tablet -> tablet.withFlaw("the base table lacks the rows of a staged commit"));
+        }
+        return fitted.withTablets(tablet ->
+                tablet.flaws().equals(old.tablets().get(tablet.index()).flaws())
+                        ? tablet
+                        : tablet.withFlaw(String.valueOf(cause.getMessage())));
+    }
+
+    /** Another version may lack a staged commit, or hold the parts of one that was refused. */
+    private static TabletImage withoutTrustInCommits(TabletImage tablet) {
+        TabletImage bare = tablet.withStaged(List.of());
+        return tablet.transactions().stream().allMatch(SavedTransaction::stopped)
+                ? bare
+                : bare.withTransactions(SavedTransaction::asStopped)
+                        .withFlaw(
+                                "the base table is another version than its home named, so its transactions' cursors may not match its rows");
     }
 
     /** The version that was found may be a rival of the one that was committed, so only positions before it are kept. */
