@@ -59,6 +59,11 @@ class StoreRequest:
 Mischief = Callable[[StoreRequest], int | None]
 
 
+def position_in(key: str) -> int:
+    """Of a log object or a snapshot."""
+    return int(key.rpartition("/")[2].partition("-")[0])
+
+
 def behave(_: StoreRequest) -> None:
     return None
 

@@ -2,7 +2,7 @@
 
 import time
 
-from frail import FrailCluster
+from frail import FrailCluster, position_in
 from harness import wait_until
 from repairs import await_heartbeats
 
@@ -73,9 +73,9 @@ def test_a_table_that_loses_all_that_a_snapshot_left_out_is_named_and_merges_on(
     shard = f"shards/{frail.json('status', TABLE)['tablets'][0]['shard']}/"
     wait_until(lambda: frail.keys(f"{shard}snapshots/"), "a snapshot")
     frail.kill_nodes()
-    position = frail.keys(f"{shard}snapshots/")[-1].rpartition("/")[2]
+    position = position_in(frail.keys(f"{shard}snapshots/")[-1])
     for key in frail.keys(f"{shard}log/"):
-        if key.rpartition("/")[2] > position:
+        if position_in(key) > position:
             frail.on_object("DELETE", key)
 
     assert frail.json("accept-loss", "--yes")["tables_with_holes"] == [TABLE]

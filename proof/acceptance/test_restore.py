@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from frail import FrailCluster, StoreProxy, StoreRequest, behave
+from frail import FrailCluster, StoreProxy, StoreRequest, behave, position_in
 from harness import PATIENCE_S, wait_until
 from repairs import (
     NO_PACKS,
@@ -173,7 +173,7 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
 
     def is_late(trash_list: str) -> bool:
         """Its name ends with the position at which it was filed."""
-        return int(trash_list.rpartition("-")[2]) > int(max(kept).rpartition("/")[2])
+        return int(trash_list.rpartition("-")[2]) > position_in(max(kept))
 
     wait_until(lambda: any(map(is_late, frail.keys(TRASH_LISTS))), "more trash")
     frail.kill_nodes()
@@ -345,7 +345,7 @@ def back_up_as_if_short(cluster: FrailCluster) -> dict[str, bytes]:
     """What a cluster is left with if its table's log loses all that follows, and only a mark shows that there was more."""
     backup = back_up_one_row(cluster)
     shard = cluster.json("manifest", TABLE, "--store", OLD)["tablets"][0]["shard"]
-    end = max(int(key.rpartition("/")[2]) for key in backup if key.startswith(f"shards/{shard}/log/"))
+    end = max(position_in(key) for key in backup if key.startswith(f"shards/{shard}/log/"))
     return {**backup, f"shards/{shard}/marks/{shard}/{end + 1:012}": b""}
 
 

@@ -74,7 +74,7 @@ class StoredFuzzTest {
 
     @Test
     void logObjects() {
-        fuzz(Envelope.LOG, Keys.log(SHARD, 2), logged.encode(), bytes -> LogObject.decode(SHARD, 2, bytes));
+        fuzz(Envelope.LOG, Keys.log(SHARD, 2), logged.encode(), bytes -> LogObject.decode(Keys.log(SHARD, 2), bytes));
     }
 
     @Test

@@ -55,10 +55,10 @@ public final class BucketCommand implements Group {
 
     @Command(
             name = "add",
-            header = "Give a running cluster another bucket for tables' files. It can never be removed.",
-            description =
-                    "Nodes and readers need the same rights there, at the first bucket's endpoint. Leave the"
-                            + " nodes' --store as it is. Within ten seconds the bucket takes its share of all tables' new files.",
+            header = "Give a running cluster another bucket for logs and tables' files. It can never be removed.",
+            description = "Nodes and readers need the same rights there, at the first bucket's endpoint. Leave the"
+                    + " nodes' --store as it is. Within ten seconds the bucket takes its share of all tables' new files,"
+                    + " and within about a minute its share of the logs.",
             footer = "tidewater bucket add s3://lake-2/prod --dry-run")
     static final class Add extends Action {
         @Parameters(paramLabel = "URL", description = "The new s3://BUCKET/PREFIX.")

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A bucket that a running cluster was given, for tables' files. Each takes the next number, and stays for ever. */
+/** A bucket that a running cluster was given, for logs and tables' files. Each takes the next number, and stays for ever. */
 public record AddedBucket(String url) {
     private static final Logger LOG = LoggerFactory.getLogger(AddedBucket.class);
 
@@ -19,6 +19,11 @@ public record AddedBucket(String url) {
     /** Tells the store of every bucket that had been added before this call. */
     public static CompletableFuture<Void> learnAll(ObjectStore store) {
         return learnFrom("", store);
+    }
+
+    /** The same, but only if the key is in a bucket that the store has not heard of. */
+    public static CompletableFuture<Void> learnFor(String key, ObjectStore store) {
+        return store.buckets().numberOf(key).isPresent() ? Futures.done() : learnAll(store);
     }
 
     static CompletableFuture<Void> learnFrom(String folder, ObjectStore store) {

@@ -2,8 +2,10 @@ package io.tidewater.core.format;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.store.Buckets;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -34,7 +36,12 @@ public final class Keys {
     private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;
-    private static final Pattern LOG_OBJECT = Pattern.compile("(?<folder>" + SHARDS + "\\d{3}[ab]*/log/)\\d+");
+
+    /** Matches what may follow a shard's name in a key. */
+    static final String ANY_FOLDER = "/(?:" + LogFolder.IN + "(?<bucket>\\d{1,9})/)?";
+
+    static final Pattern LOG_OBJECT =
+            Pattern.compile("(?<folder>" + SHARDS + "\\d{3}[ab]*" + ANY_FOLDER + "log/)\\d+(?:-(?<id>[0-9a-f]+))?");
 
     private Keys() {}
 
@@ -80,12 +87,18 @@ public final class Keys {
                 StandardCharsets.UTF_8);
     }
 
+    /** The folder in which the shard's log began. Only its state says where it is now. */
     public static String logOf(ShardId shard) {
-        return SHARDS + shard + "/log/";
+        return LogFolder.firstOf(shard).log();
     }
 
+    /** A position of the log's first segment. */
     public static String log(ShardId shard, long position) {
-        return logOf(shard) + padded(position, DIGITS);
+        return Segment.FIRST.at(position).keyIn(shard.name());
+    }
+
+    public static boolean isInALog(String key) {
+        return LOG_OBJECT.matcher(key).matches();
     }
 
     /** For a log object's key, position 0 of that log. No log has it and no replay lists it, so writes are tried there. */
@@ -131,24 +144,35 @@ public final class Keys {
         return key.substring(key.lastIndexOf('/', end - 1) + 1, end);
     }
 
+    /** In the folder in which the log began, which has a snapshot or a marker from the first snapshot there on. */
     public static String snapshotsOf(ShardId shard) {
         return snapshotsOf(shard.name());
     }
 
     public static String snapshotsOf(String shard) {
-        return SHARDS + shard + "/snapshots/";
+        return new LogFolder(shard, null).snapshots();
     }
 
     public static String snapshot(ShardId shard, long position) {
-        return snapshotsOf(shard) + padded(position, DIGITS);
+        return LogFolder.firstOf(shard).snapshot(position);
     }
 
     public static String uploadsOf(ShardId shard) {
         return UPLOADS + shard + "/";
     }
 
+    /** The name of an epoch in the ledger, and where its packs lie while the log is in its first folder. */
     public static String uploadsOf(ShardId shard, long epoch) {
-        return uploadsOf(shard) + epoch + "/";
+        return LogFolder.firstOf(shard).uploads(epoch);
+    }
+
+    /** Where the packs of the epoch with that name may lie: a prefix in each bucket. */
+    public static List<String> uploadsAnywhere(String uploadsOfEpoch, Buckets buckets) {
+        UploadKey epoch = UploadKey.of(upload(uploadsOfEpoch, 0)).orElseThrow();
+        return new LogFolder(epoch.shard(), null)
+                .inEach(buckets).stream()
+                        .map(folder -> folder.uploads(epoch.epoch()))
+                        .toList();
     }
 
     /** What the keys of one upload start with. */
@@ -181,6 +205,10 @@ public final class Keys {
         } catch (NumberFormatException e) {
             throw new TidewaterException(ErrorCode.CORRUPT, "object " + key + " is not one that Tidewater writes", e);
         }
+    }
+
+    static String position(long position) {
+        return padded(position, DIGITS);
     }
 
     static String padded(long number, int digits) {

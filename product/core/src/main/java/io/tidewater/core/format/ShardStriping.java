@@ -5,8 +5,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A table's folder, a probe and a mirror name their bucket. A shard's is one of the cluster's first buckets, by the shard's name.
- * All else is in the first.
+ * A table's folder, a probe, a mirror and a folder that a log has moved to name their bucket. The rest of a shard is in one
+ * of the cluster's first buckets, by the shard's name. All else is in the first.
  *
  * @param childrenApart whether a split's upper child takes the next bucket, or stays with its parent as in format 1
  */
@@ -16,8 +16,9 @@ public record ShardStriping(boolean childrenApart) implements Striping {
 
     private static final Pattern NUMBERED =
             Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + "|" + Keys.MIRRORS + ")(\\d{1,9})(?:/|$)");
-    private static final Pattern OF_A_SHARD = Pattern.compile(
-            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.DROPPED) + ")(\\d{1,9})([ab]*)/");
+    private static final Pattern OF_A_SHARD =
+            Pattern.compile("(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.DROPPED)
+                    + ")(\\d{1,9})([ab]*)" + Keys.ANY_FOLDER);
 
     @Override
     public int stripeOf(String key, int first) {
@@ -26,8 +27,11 @@ public record ShardStriping(boolean childrenApart) implements Striping {
             return Integer.parseInt(numbered.group(1));
         }
         Matcher shard = OF_A_SHARD.matcher(key);
-        if (first == 1 || !shard.lookingAt()) {
+        if (!shard.lookingAt()) {
             return 0;
+        }
+        if (shard.group("bucket") != null) {
+            return Integer.parseInt(shard.group("bucket"));
         }
         int steps = childrenApart ? shard.group(2).replace("a", "").length() : 0;
         return (Integer.parseInt(shard.group(1)) + steps) % first;

@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 
 /** The upload that an object belongs to, as its key tells. */
 public record UploadKey(String shard, long epoch, long number) {
-    private static final Pattern OF_A_SHARD =
-            Pattern.compile(Keys.UPLOADS + "(?<shard>\\d{3}[ab]*)/(?<epoch>\\d{1,18})/(?<number>\\d{1,18})-");
+    private static final Pattern OF_A_SHARD = Pattern.compile(
+            Keys.UPLOADS + "(?<shard>\\d{3}[ab]*)" + Keys.ANY_FOLDER + "(?<epoch>\\d{1,18})/(?<number>\\d{1,18})-");
     private static final Pattern OF_A_TABLE =
             Pattern.compile(TableFolders.ALL + "[^/]+/(?<epoch>\\d{1,18})-(?<shard>\\d{3}[ab]*)-(?<number>\\d{1,18})-");
 

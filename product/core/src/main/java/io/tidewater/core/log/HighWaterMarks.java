@@ -74,13 +74,22 @@ public final class HighWaterMarks {
                 .toList();
     }
 
-    /** Takes in the marks of the shard and its relatives. The shard's own bucket is waited for, since it is needed anyway. */
-    public CompletableFuture<Void> readMarks(ShardId shard) {
-        return findMark(shard).thenRun(() -> {});
+    /** A reading of the marks of a shard and its relatives. */
+    interface Reading {
+        /**
+         * Gives whether it found one of the shard's own.
+         *
+         * @param needsFirstBucket whether to wait for the bucket in which the log began, however long it takes
+         */
+        CompletableFuture<Boolean> await(boolean needsFirstBucket);
     }
 
-    /** The same, and gives whether this reading found one of the shard's own. */
-    CompletableFuture<Boolean> findMark(ShardId shard) {
+    /** Takes in the marks of the shard and its relatives. */
+    public CompletableFuture<Void> readMarks(ShardId shard) {
+        return findMarks(shard).await(true).thenRun(() -> {});
+    }
+
+    Reading findMarks(ShardId shard) {
         var found = new AtomicBoolean();
         Optional<Integer> own = store.buckets().numberOf(Keys.logOf(shard));
         var needed = new ArrayList<CompletableFuture<Void>>();
@@ -97,7 +106,9 @@ public final class HighWaterMarks {
                 needed.add(read);
             }
         }
-        return Futures.all(needed).thenCompose(_ -> settle(all)).thenApply(_ -> found.get());
+        return needsFirstBucket -> Futures.all(needsFirstBucket ? needed : List.<CompletableFuture<Void>>of())
+                .thenCompose(_ -> settle(all))
+                .thenApply(_ -> found.get());
     }
 
     private synchronized void sawMark(String key) {
@@ -181,7 +192,10 @@ public final class HighWaterMarks {
 
     /** The answer of a bucket that can be done without, or {@code otherwise} if it fails or outlasts the grace. */
     <T> CompletableFuture<T> unlessDown(CompletableFuture<T> request, T otherwise) {
-        return settle(List.of(Futures.done(), request.thenRun(() -> {})))
+        if (grace == null || store.buckets().known() == 1) {
+            return request;
+        }
+        return Copies.settle(List.of(Futures.done(), request), grace)
                 .thenApply(
                         _ -> Copies.answers(List.of(request)).stream().findAny().orElse(otherwise));
     }

@@ -1,5 +1,7 @@
 package io.tidewater.core.log;
 
+import io.tidewater.core.format.Chain;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
@@ -26,19 +28,45 @@ public interface LogState {
     /** The last claim, if the log has one. */
     LogRecord.@Nullable Claim claim();
 
-    /** The positions of claims and of a split, which trimming must leave. */
+    /** The positions of links and of a split, which trimming must leave. */
     List<Long> fences();
 
-    /** Whether the last object applied is a claim or a split. */
+    Chain chain();
+
+    /** The key of a position that has been applied, or of a later one in the last segment. */
+    default String keyAt(long position) {
+        return chain().placeOf(position).keyIn(shard().name());
+    }
+
+    /** Where the log goes on. */
+    default LogFolder folder() {
+        return chain().last().folderOf(shard().name());
+    }
+
+    /** Every folder that the log has been in since that position. */
+    default List<LogFolder> foldersAfter(long position) {
+        return chain().foldersAfter(position, shard());
+    }
+
+    /** Whether the last object applied is a link or a split. */
     boolean endsWithFence();
 
     boolean isSplit();
 
-    /**
-     * Whether the object can be the next in this log. One that cannot shows that a replay has met a claim that landed
-     * in a trimmed hole.
-     */
-    boolean isContinuedBy(LogObject object);
+    /** Whether the object can be the next in this log. */
+    default boolean isContinuedBy(LogObject object) {
+        return !isSplit()
+                && object.place().equals(chain().placeOf(position() + 1))
+                && (object.epoch() == (object.holdsClaim() ? epoch() + 1 : epoch()) || isMovedBy(object));
+    }
+
+    /** Whether the object is a link by which the owner keeps the shard, and its epoch goes on. */
+    default boolean isMovedBy(LogObject object) {
+        return object.next() != null
+                && object.epoch() == epoch()
+                && object.holdsClaim()
+                && object.records().getFirst().equals(claim());
+    }
 
     /** Applies the next object, and gives each record's outcome. */
     List<Outcome> apply(LogObject object);

@@ -5,36 +5,32 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
-import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.store.ObjectStore;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a shard's state from its newest snapshot and the log after it. It only reads. The result may end at a
- * trimmed hole or at a claim that landed in one, so it counts only if {@link #isOvertaken} then says no (rule R4).
+ * trimmed hole or at a link that landed in one, so it counts only if {@link #isOvertaken} then says no (rule R4).
  */
 public final class Replay<S extends LogState> {
-    /**
-     * How many log objects are fetched ahead of the one being applied. A node that starts cold replays all its shards at
-     * once, and hundreds of reads that share its link would each need a connection, and time out together.
-     */
-    private static final int WINDOW = 24;
-
-    /** Accepting a loss leaves a hole of billions of positions. The first few show it, and no more are asked for. */
-    private static final int MOST_UNLISTED = 10_000;
+    /** How long a node waits for a bucket that its log may never have been in. */
+    public static final Duration GRACE = Duration.ofMillis(300);
 
     /** Each new attempt follows a snapshot that was stored during the last, so many in a row mean a sick store. */
     private static final int MOST_ATTEMPTS = 8;
@@ -57,15 +53,6 @@ public final class Replay<S extends LogState> {
         default void holds(ShardId shard, long bytes) {}
     }
 
-    /** What was read does not fit together, which is harmless if a newer snapshot explains it. */
-    private static final class Torn extends TidewaterException {
-        private static final long serialVersionUID = 1;
-
-        Torn(String key, String how) {
-            super(ErrorCode.CORRUPT, "object " + key + " " + how);
-        }
-    }
-
     /** The log of one of the shard's ancestors ends without the split that would make it. */
     static final class Unsplit extends TidewaterException {
         private static final long serialVersionUID = 1;
@@ -82,7 +69,8 @@ public final class Replay<S extends LogState> {
     private final ObjectStore store;
     private final Executor background;
     private final int roots;
-    private final Pacer pacer;
+    private final Snapshots snapshots;
+    private final ChainReader reader;
 
     /** The state is built on {@code background}, by one task at a time. */
     public Replay(Function<Snapshot, S> restore, ObjectStore store, Executor background, int roots) {
@@ -90,15 +78,32 @@ public final class Replay<S extends LogState> {
     }
 
     public Replay(Function<Snapshot, S> restore, ObjectStore store, Executor background, int roots, Pacer pacer) {
+        this(restore, store, background, roots, pacer, Futures::pending);
+    }
+
+    /** One that does without a bucket which has not answered by the end of a {@code grace}, if the log is elsewhere. */
+    public Replay(
+            Function<Snapshot, S> restore,
+            ObjectStore store,
+            Executor background,
+            int roots,
+            Pacer pacer,
+            Supplier<CompletableFuture<?>> grace) {
         this.restore = restore;
         this.store = store;
         this.background = background;
         this.roots = roots;
-        this.pacer = pacer;
+        this.snapshots = new Snapshots(store, grace);
+        this.reader = new ChainReader(store, background, pacer);
     }
 
     public CompletableFuture<Result<S>> load(ShardId shard) {
-        return load(shard, 1);
+        return load(shard, List.of(), 1);
+    }
+
+    /** Starts afresh, and waits for every folder that the earlier replay passed through. */
+    CompletableFuture<Result<S>> reload(Result<S> earlier) {
+        return load(earlier.state().shard(), foldersOf(earlier), 1);
     }
 
     /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
@@ -118,8 +123,7 @@ public final class Replay<S extends LogState> {
                 && snapshotPosition <= state.position()
                 && !state.endsWithFence();
         Result<S> moved = passed ? new Result<>(state, snapshotPosition, null) : result;
-        return apply(state.shard(), Futures.completed(state), state.position() + 1, last)
-                .thenApply(_ -> moved);
+        return reader.readThrough(state, last).thenApply(_ -> moved);
     }
 
     /**
@@ -130,16 +134,42 @@ public final class Replay<S extends LogState> {
         S state = result.state();
         ShardId shard = state.shard();
         long start = result.snapshotPosition();
-        return newestSnapshot(shard)
-                .thenCombine(logAfter(shard, start), (newest, keys) -> {
+        LogFolder folder = state.folder();
+        return Futures.all(foldersOf(result).stream().map(snapshots::in).toList())
+                .thenCombine(listSinceStart(result), (offered, keys) -> {
+                    long newest = offered.stream()
+                            .mapToLong(Snapshots.Newest::marked)
+                            .max()
+                            .orElseThrow();
                     boolean sameStart = newest == start || (newest == 0 && result.inherited() != null);
-                    long last = lastOf(keys, start);
-                    return sameStart && last >= state.position() && last - start == keys.size()
-                            ? apply(shard, Futures.completed(state), state.position() + 1, last)
-                                    .thenApply(_ -> true)
-                            : Futures.completed(false);
+                    if (!sameStart || !isAllListed(result, keys)) {
+                        return Futures.completed(false);
+                    }
+                    List<String> rest = keys.stream()
+                            .filter(key -> key.startsWith(folder.log()) && Keys.numberIn(key) > state.position())
+                            .toList();
+                    return reader.readToEnd(shard, Futures.completed(state), folder, rest)
+                            .thenApply(_ -> true);
                 })
                 .thenCompose(current -> current);
+    }
+
+    private List<LogFolder> foldersOf(Result<S> result) {
+        return result.state().foldersAfter(result.snapshotPosition());
+    }
+
+    private CompletableFuture<List<String>> listSinceStart(Result<S> result) {
+        return Futures.all(foldersOf(result).stream()
+                        .map(folder -> reader.list(folder, result.snapshotPosition()))
+                        .toList())
+                .thenApply(listings -> listings.stream().flatMap(List::stream).toList());
+    }
+
+    private boolean isAllListed(Result<S> result, List<String> keys) {
+        return LongStream.rangeClosed(
+                        result.snapshotPosition() + 1, result.state().position())
+                .mapToObj(result.state()::keyAt)
+                .allMatch(Set.copyOf(keys)::contains);
     }
 
     /** What {@link #load} would have given for a child at the moment of the split, from its parent's last state. */
@@ -154,49 +184,65 @@ public final class Replay<S extends LogState> {
 
     /** Whether a snapshot newer than the one that the replay began from has been stored. */
     public CompletableFuture<Boolean> isOvertaken(Result<S> result) {
-        ShardId shard = result.state().shard();
-        return store.list(Keys.snapshotsOf(shard), Keys.snapshot(shard, result.snapshotPosition()), 1)
-                .thenApply(newer -> !newer.isEmpty());
+        return snapshots.anyAfter(result.snapshotPosition(), foldersOf(result));
     }
 
-    /** Whether the store still has what the claim at the replay's end was built on. A restore frees its position too. */
+    /** Whether a snapshot beyond the state has been stored. If none has, no trim can have cut its replay short. */
+    public CompletableFuture<Boolean> isOutrun(S state) {
+        return snapshots.anyAfter(state.position(), state.foldersAfter(state.position() - 1));
+    }
+
+    /** The position of the shard's newest snapshot, or 0. */
+    public CompletableFuture<Long> newestSnapshot(ShardId shard) {
+        return snapshots.find(shard, List.of()).thenApply(Snapshots.Newest::marked);
+    }
+
+    /** Whether the store still has what the link at the replay's end was built on. A restore frees its position too. */
     CompletableFuture<Boolean> isFounded(Result<S> claimed) {
-        ShardId shard = claimed.state().shard();
+        S state = claimed.state();
         long start = claimed.snapshotPosition();
-        long claim = claimed.state().position();
+        LogPlace link = state.chain().placeOf(state.position());
+        long epoch = state.epoch();
         CompletableFuture<Boolean> follows;
-        if (claim - 1 > start) {
-            follows = peek(shard, claim - 1)
+        if (link.position() - 1 > start) {
+            String key = state.keyAt(link.position() - 1);
+            follows = peek(key)
                     .thenApply(found -> found.isPresent()
-                            && fenceIn(shard, claim - 1, found)
-                                    .filter(Bars::isBar)
-                                    .isEmpty());
+                            && fenceIn(key, found).stream()
+                                    .allMatch(before -> before.epoch() == epoch - 1
+                                            && before.placeAfter().equals(link)));
         } else {
             follows = start == 0
                     ? Futures.completed(true)
-                    : store.peek(Keys.snapshot(shard, start), 0, 1).thenApply(Optional::isPresent);
+                    : store.peek(foldersOf(claimed).getFirst().snapshot(start), 0, 1)
+                            .thenApply(Optional::isPresent);
         }
-        return logAfter(shard, start)
-                .thenApply(keys ->
-                        keys.stream().filter(key -> Keys.numberIn(key) <= claim).count() == claim - start)
+        return listSinceStart(claimed)
+                .thenApply(keys -> isAllListed(claimed, keys))
                 .thenCombine(follows, Boolean::logicalAnd);
     }
 
-    /** The position of the split that the shard's log ends with, if it does. It takes no replay. */
+    /** The position of the split that the shard's log ends with, if that can be seen without a replay. */
     CompletableFuture<Optional<Long>> findSplit(ShardId shard) {
         // The last snapshot of a split shard lies one position past the split.
-        return newestSnapshot(shard)
-                .thenCompose(newest -> logAfter(shard, Math.max(0, newest - 2)))
+        return snapshots
+                .in(LogFolder.firstOf(shard))
+                .thenCompose(first -> first.isElsewhere() ? snapshots.find(shard, List.of()) : Futures.completed(first))
+                .thenCompose(newest -> reader.list(newest.folder(), Math.max(0, newest.position() - 2)))
                 .thenCompose(keys -> {
                     if (keys.isEmpty()) {
                         return Futures.completed(Optional.empty());
                     }
-                    long last = Keys.numberIn(keys.getLast());
-                    return peek(shard, last)
-                            .thenApply(found -> fenceIn(shard, last, found)
+                    return peek(keys.getLast())
+                            .thenApply(found -> fenceIn(keys.getLast(), found)
                                     .filter(object -> object.records().contains(new LogRecord.Split()))
                                     .map(LogObject::position));
                 });
+    }
+
+    /** Whether the shard's newest snapshot lies in another bucket than the one in which its log began. */
+    CompletableFuture<Boolean> hasMoved(ShardId shard) {
+        return snapshots.in(LogFolder.firstOf(shard)).thenApply(Snapshots.Newest::isElsewhere);
     }
 
     /** Where a split shard's history ends, by a replay. Fails as {@link Unsplit} if it has not split. */
@@ -209,34 +255,37 @@ public final class Replay<S extends LogState> {
         });
     }
 
-    private CompletableFuture<Optional<byte[]>> peek(ShardId shard, long position) {
-        return store.peek(Keys.log(shard, position), 0, LogObject.FENCE_BYTES);
+    private CompletableFuture<Optional<byte[]>> peek(String key) {
+        return store.peek(key, 0, LogObject.FENCE_BYTES);
     }
 
     /** Anything that is too long to be a fence has been cut off, and does not decode. */
-    private static Optional<LogObject> fenceIn(ShardId shard, long position, Optional<byte[]> peeked) {
-        return peeked.filter(bytes -> !Envelope.isDamaged(bytes))
-                .map(bytes -> LogObject.decode(shard, position, bytes));
+    private static Optional<LogObject> fenceIn(String key, Optional<byte[]> peeked) {
+        return peeked.filter(bytes -> !Envelope.isDamaged(bytes)).map(bytes -> LogObject.decode(key, bytes));
     }
 
-    private CompletableFuture<Result<S>> load(ShardId shard, int attempt) {
-        return newestSnapshot(shard)
-                .thenCompose(newest -> loadFrom(shard, newest)
-                        .thenApply(result -> result == null ? null : requireAllRows(result))
-                        .exceptionallyCompose(failure -> {
-                            if (!(TidewaterException.from(failure) instanceof Torn torn)) {
-                                return Futures.failed(failure);
-                            }
-                            return newestSnapshot(shard).thenCompose(now -> {
-                                if (now <= newest) {
-                                    throw new TidewaterException(
-                                            ErrorCode.CORRUPT,
-                                            torn.getMessage() + ", and no snapshot in " + Keys.snapshotsOf(shard)
-                                                    + " covers it. " + Takeover.AFTER_A_LOSS);
-                                }
-                                return retry(shard, attempt);
-                            });
-                        }))
+    private CompletableFuture<Result<S>> load(ShardId shard, List<LogFolder> needed, int attempt) {
+        return snapshots.find(shard, needed).thenCompose(newest -> load(shard, newest, attempt));
+    }
+
+    private CompletableFuture<Result<S>> load(ShardId shard, Snapshots.Newest newest, int attempt) {
+        return loadFrom(shard, newest)
+                .thenApply(result -> result == null ? null : requireAllRows(result))
+                .exceptionallyCompose(failure -> {
+                    if (!(TidewaterException.from(failure) instanceof Torn torn)) {
+                        return Futures.failed(failure);
+                    }
+                    return snapshots.find(shard, torn.folders).thenCompose(now -> {
+                        if (now.position() <= newest.position() && now.marked() <= newest.marked()) {
+                            throw new TidewaterException(
+                                    ErrorCode.CORRUPT,
+                                    torn.getMessage() + ", and no snapshot in "
+                                            + torn.folders.getLast().snapshots() + " covers it. "
+                                            + Takeover.AFTER_A_LOSS);
+                        }
+                        return retry(shard, now, attempt);
+                    });
+                })
                 .thenCompose(result -> result == null ? awaitSplit(shard, attempt) : Futures.completed(result));
     }
 
@@ -244,7 +293,7 @@ public final class Replay<S extends LogState> {
         if (attempt == MOST_ATTEMPTS) {
             throw new Unsplit(child.parent(roots).orElseThrow());
         }
-        return load(child, attempt + 1);
+        return load(child, List.of(), attempt + 1);
     }
 
     /**
@@ -278,32 +327,30 @@ public final class Replay<S extends LogState> {
                 .toList();
     }
 
-    private CompletableFuture<Result<S>> retry(ShardId shard, int attempt) {
+    private CompletableFuture<Result<S>> retry(ShardId shard, Snapshots.Newest newest, int attempt) {
         if (attempt == MOST_ATTEMPTS) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "shard " + shard + " kept changing while it was replayed");
         }
-        return load(shard, attempt + 1);
-    }
-
-    private CompletableFuture<Long> newestSnapshot(ShardId shard) {
-        return store.list(Keys.snapshotsOf(shard))
-                .thenApply(keys -> keys.isEmpty() ? 0 : Keys.numberIn(keys.getLast()));
+        return load(shard, newest, attempt + 1);
     }
 
     /** Gives null if a parent had to be read and was not yet seen to its end. */
-    private CompletableFuture<Result<S>> loadFrom(ShardId shard, long snapshotPosition) {
+    private CompletableFuture<Result<S>> loadFrom(ShardId shard, Snapshots.Newest newest) {
+        LogFolder folder = newest.folder();
+        if (newest.isElsewhere()) {
+            return Futures.failed(new Torn(folder, folder.snapshot(newest.marked()), "is missing from every bucket"));
+        }
         Optional<ShardId> parent = shard.parent(roots);
-        if (snapshotPosition > 0) {
-            String key = Keys.snapshot(shard, snapshotPosition);
-            return follow(
-                    shard,
-                    snapshotPosition,
-                    fetch(key).thenApplyAsync(bytes -> restore.apply(Snapshot.decode(key, bytes)), background),
-                    null);
+        if (newest.position() > 0) {
+            String key = folder.snapshot(newest.position());
+            CompletableFuture<S> restored = store.find(key)
+                    .thenApply(found -> found.orElseThrow(() -> new Torn(folder, key, "is missing")))
+                    .thenApplyAsync(bytes -> restore.apply(Snapshot.decode(key, bytes)), background);
+            return follow(shard, folder, newest.position(), restored, null);
         }
         if (parent.isEmpty()) {
-            return follow(shard, 0, Futures.completed(restore.apply(Snapshot.empty(shard))), null);
+            return follow(shard, folder, 0, Futures.completed(restore.apply(Snapshot.empty(shard))), null);
         }
         return load(parent.get())
                 .thenComposeAsync(
@@ -311,13 +358,16 @@ public final class Replay<S extends LogState> {
                             Snapshot last = result.state().snapshot();
                             if (last.split() && !last.canBequeath()) {
                                 throw new Torn(
-                                        last.key(), "shows that the parent of shard " + shard + " is cleared away");
+                                        folder,
+                                        last.key(),
+                                        "shows that the parent of shard " + shard + " is cleared away");
                             }
                             if (!last.canBequeath()) {
                                 return CompletableFuture.completedFuture(null);
                             }
                             Snapshot first = last.childState(shard);
-                            return follow(shard, first.position(), Futures.completed(restore.apply(first)), first);
+                            return follow(
+                                    shard, folder, first.position(), Futures.completed(restore.apply(first)), first);
                         },
                         background);
     }
@@ -326,51 +376,16 @@ public final class Replay<S extends LogState> {
     private Result<S> requireAllRows(Result<S> result) {
         S state = result.state();
         if (state.lacksRows()) {
-            throw new Torn(Keys.log(state.shard(), state.position() + 1), "is missing");
+            throw new Torn(state, "is missing");
         }
         return result;
     }
 
     /** The log is listed and fetched while the snapshot is still on its way. */
     private CompletableFuture<Result<S>> follow(
-            ShardId shard, long position, CompletableFuture<S> start, @Nullable Snapshot inherited) {
-        return logAfter(shard, position)
-                .thenCompose(keys -> apply(shard, start, position + 1, lastOf(keys, position)))
+            ShardId shard, LogFolder folder, long position, CompletableFuture<S> start, @Nullable Snapshot inherited) {
+        return reader.list(folder, position)
+                .thenCompose(keys -> reader.readToEnd(shard, start, folder, keys))
                 .thenApply(state -> new Result<>(state, position, inherited));
-    }
-
-    private CompletableFuture<List<String>> logAfter(ShardId shard, long position) {
-        return store.list(Keys.logOf(shard), Keys.log(shard, position), Integer.MAX_VALUE);
-    }
-
-    private static long lastOf(List<String> log, long after) {
-        return log.isEmpty() ? after : Math.min(Keys.numberIn(log.getLast()), after + log.size() + MOST_UNLISTED);
-    }
-
-    private CompletableFuture<S> apply(ShardId shard, CompletableFuture<S> start, long from, long last) {
-        Deque<CompletableFuture<?>> turns = new ArrayDeque<>(Collections.nCopies(WINDOW, Futures.done()));
-        CompletableFuture<S> applied = start;
-        for (long position = from; position <= last; position++) {
-            long at = position;
-            CompletableFuture<LogObject> fetched = turns.remove()
-                    .thenCompose(_ -> pacer.turnOf(shard))
-                    .thenCompose(_ -> fetch(Keys.log(shard, at)))
-                    .thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
-            // On whichever thread brings the later of the two, since a change of thread for each would wait for a core.
-            applied = applied.thenCombine(fetched, (state, object) -> {
-                if (!state.isContinuedBy(object)) {
-                    throw new Torn(Keys.log(shard, at), "does not follow from the object before it");
-                }
-                state.apply(object);
-                pacer.holds(shard, state.loggedBytes());
-                return state;
-            });
-            turns.add(applied);
-        }
-        return applied;
-    }
-
-    private CompletableFuture<byte[]> fetch(String key) {
-        return store.find(key).thenApply(found -> found.orElseThrow(() -> new Torn(key, "is missing")));
     }
 }

@@ -5,26 +5,30 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
-import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Optional;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Stores a log's objects, and notices when the store has lost earlier ones, as a bucket does that is wound back under
- * running nodes. Put-if-absent cannot: the next position is free either way. So each write reads back part of the two
- * objects before it, of which the later may itself have landed just after the loss. That they exist is not enough, since
- * another's claim may have taken a lost position. One write at a time.
+ * Notices when the store has lost some of a segment's objects, as a bucket does that is wound back under running nodes.
+ * Put-if-absent cannot: the next position is free either way. Winding back takes the object that landed last, so each check
+ * reads back part of every object that may have been the last at some time since the check before. That is two, unless writes
+ * have overlapped. That they exist is not enough, since another's link may have taken a lost position. Runs on the loop, one
+ * check at a time.
  */
 final class RollbackDetector {
-    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    static final Duration INTERVAL = Duration.ofSeconds(1);
 
     /** An object that was stored is gone or replaced, and no snapshot of this owner's has taken its place. */
     static final class Broken extends TidewaterException {
@@ -35,114 +39,123 @@ final class RollbackDetector {
         }
     }
 
-    /** The range of a log object by which it is told from any other at its position. */
-    private record Mark(long position, int offset, int length, Predicate<byte[]> matches) {}
+    /**
+     * A stored object.
+     *
+     * @param counted every position through this one landed before it
+     * @param check is given the last position that is stored
+     */
+    private record Witness(long position, long counted, LongFunction<CompletableFuture<Void>> check) {}
 
     private final Environment env;
-    private final ShardId shard;
-
-    private volatile Mark last;
-    private volatile Mark beforeLast;
+    private final String shard;
+    private final Deque<Witness> recent = new ArrayDeque<>();
 
     /** A restore that takes a while deletes what it listed at its start, which by its end is well behind the log's. */
-    private volatile Mark anchor;
+    private Witness anchor;
 
-    private volatile long anchoredNanos;
+    private long anchoredNanos;
 
-    /** The state ends with the owner's claim. What lies before that was seen by the replay. */
+    /** The state ends with the segment's link. What lies before that was checked before the link counted. */
     RollbackDetector(Environment env, LogState state) {
         this.env = env;
-        this.shard = state.shard();
-        this.last = markOfClaim(state);
-        this.beforeLast = last;
-        this.anchor = last;
+        this.shard = state.shard().name();
+        this.anchor = new Witness(state.position(), state.position() - 1, checkOfLink(state));
         this.anchoredNanos = env.loop().nanoTime();
+        recent.add(anchor);
+    }
+
+    /** Takes in the segment's next object. It is told from any other by its end, which has its checksum. */
+    void stored(LogObject object, byte[] bytes) {
+        int offset = bytes.length - Envelope.OVERHEAD_BYTES;
+        byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
+        recent.add(new Witness(
+                object.position(),
+                object.countedWhenSent(),
+                readBack(object.place(), offset, end.length, found -> Arrays.equals(found, end))));
     }
 
     /**
-     * Like {@link ObjectStore#create}, and fails as {@link Broken} if the object would not follow on. A read that fails
-     * fails the write too, which can be repeated.
+     * Fails as {@link Broken} if the next object would not follow on. Any other failure may pass. Completes on the loop.
+     *
+     * @param counted what had counted when the newest write that waits for this check was sent
      */
-    CompletableFuture<Optional<byte[]>> create(long position, byte[] bytes) {
-        long began = env.loop().nanoTime();
-        CompletableFuture<Optional<byte[]>> created = env.store().create(Keys.log(shard, position), bytes);
-        CompletableFuture<?> beside = checkEarlier();
-        // A write that was slow may have waited out the very outage in which the bucket was put back.
-        return created.thenCompose(rival -> rival.isPresent()
-                ? created
-                : beside.thenCompose(_ -> isLongAgo(began) ? checkEarlier() : Futures.done())
-                        .thenApply(_ -> {
-                            beforeLast = last;
-                            last = markOf(position, bytes);
-                            return rival;
-                        }));
+    CompletableFuture<Void> check(long counted) {
+        long landedEarlier = recent.stream()
+                .filter(witness -> witness.position() == counted)
+                .mapToLong(Witness::counted)
+                .findAny()
+                .orElse(0);
+        Witness newest = recent.getLast();
+        boolean due = env.loop().nanoTime() - anchoredNanos >= INTERVAL.toNanos();
+        return env.loop()
+                .resume(Futures.allOf(Stream.concat(recent.reversed().stream(), Stream.of(due ? anchor : newest))
+                        .distinct()
+                        .map(earlier -> earlier.check().apply(newest.position()))
+                        .toArray(CompletableFuture[]::new)))
+                .thenRun(() -> {
+                    recent.removeIf(earlier -> earlier.position() <= landedEarlier);
+                    if (due) {
+                        anchor = newest;
+                        anchoredNanos = env.loop().nanoTime();
+                    }
+                });
     }
 
-    /** An object ends with its checksum. */
-    private static Mark markOf(long position, byte[] bytes) {
-        int offset = bytes.length - Envelope.OVERHEAD_BYTES;
-        byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
-        return new Mark(position, offset, end.length, found -> Arrays.equals(found, end));
-    }
-
-    /** A predecessor may have written the claim, so it is known by what it says and not by its bytes. */
-    private static Mark markOfClaim(LogState state) {
-        ShardId shard = state.shard();
-        long position = state.position();
+    /**
+     * A predecessor may have written the link, so it is known by what it says and not by its bytes. One in a bucket that the
+     * log has left is not read, since that bucket is slow. An accepted loss leaves a marker in every other.
+     */
+    private LongFunction<CompletableFuture<Void>> checkOfLink(LogState state) {
+        LogPlace place = state.chain().placeOf(state.position());
+        LogPlace next = state.chain().placeOf(state.position() + 1);
+        LogFolder folder = state.folder();
+        if (!place.segment().folderOf(shard).equals(folder)) {
+            return end -> requireNoSuccessor(env.store(), folder, end);
+        }
         long epoch = state.epoch();
         LogRecord.Claim claim = state.claim();
-        return new Mark(position, 0, LogObject.FENCE_BYTES, found -> {
+        return readBack(place, 0, LogObject.FENCE_BYTES, found -> {
             try {
-                LogObject object = LogObject.decode(shard, position, found);
-                return object.epoch() == epoch && object.records().contains(claim);
+                LogObject link = LogObject.decode(place.keyIn(shard), found);
+                return link.epoch() == epoch
+                        && link.records().contains(claim)
+                        && link.placeAfter().equals(next);
             } catch (TidewaterException _) {
                 return false;
             }
         });
     }
 
-    private CompletableFuture<Void> checkEarlier() {
-        Mark newest = last;
-        boolean due = isLongAgo(anchoredNanos);
-        CompletableFuture<?> checked = Futures.allOf(Stream.of(newest, beforeLast, due ? anchor : newest)
-                .distinct()
-                .map(earlier -> check(earlier, newest.position()))
-                .toArray(CompletableFuture[]::new));
-        return checked.thenRun(() -> {
-            if (due) {
-                anchor = newest;
-                anchoredNanos = env.loop().nanoTime();
-            }
-        });
-    }
-
-    private boolean isLongAgo(long nanos) {
-        return env.loop().nanoTime() - nanos >= INTERVAL.toNanos();
-    }
-
-    private CompletableFuture<Void> check(Mark mark, long end) {
-        return env.store()
-                .peek(Keys.log(shard, mark.position()), mark.offset(), mark.length())
-                .thenCompose(found -> found.filter(mark.matches()).isPresent()
+    private LongFunction<CompletableFuture<Void>> readBack(
+            LogPlace place, int offset, int length, Predicate<byte[]> matches) {
+        return end -> env.store()
+                .peek(place.keyIn(shard), offset, length)
+                .thenCompose(found -> found.filter(matches).isPresent()
                         ? Futures.done()
-                        : requireTrimmed(env.store(), shard, mark.position(), end));
+                        : requireTrimmed(env.store(), shard, place, end));
     }
 
-    /**
-     * A trim explains a missing object, and a stray claim in its place, but a snapshot beyond the log's end is not this
-     * owner's.
-     */
-    static CompletableFuture<Void> requireTrimmed(ObjectStore store, ShardId shard, long position, long end) {
-        return store.peekAfter(Keys.snapshotsOf(shard), Keys.snapshot(shard, position))
-                .thenAccept(later -> {
-                    if (later.isEmpty()) {
-                        throw new Broken(
+    /** A snapshot or a marker beyond the log's end is not this owner's. */
+    static CompletableFuture<Void> requireNoSuccessor(ObjectStore store, LogFolder folder, long end) {
+        return store.peekAfter(folder.snapshots(), folder.snapshotsAfter(end))
+                .thenAccept(later -> later.ifPresent(key -> requireOwn(key, end)));
+    }
+
+    /** This owner's trim explains a missing object, and a stray link in its place. */
+    static CompletableFuture<Void> requireTrimmed(ObjectStore store, String shard, LogPlace place, long end) {
+        LogFolder folder = place.segment().folderOf(shard);
+        return store.peekAfter(folder.snapshots(), folder.snapshotsAfter(place.position()))
+                .thenAccept(later -> requireOwn(
+                        later.orElseThrow(() -> new Broken(
                                 ErrorCode.CORRUPT,
-                                "the store has lost " + Keys.log(shard, position) + ", which it had taken");
-                    }
-                    if (Keys.numberIn(later.get()) > end) {
-                        throw new Broken(ErrorCode.MOVED, "a later owner has stored " + later.get());
-                    }
-                });
+                                "the store has lost " + place.keyIn(shard) + ", which it had taken")),
+                        end));
+    }
+
+    private static void requireOwn(String snapshot, long end) {
+        if (Keys.numberIn(snapshot) > end) {
+            throw new Broken(ErrorCode.MOVED, "a later owner has stored " + snapshot);
+        }
     }
 }

@@ -4,7 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -26,15 +27,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The owner's end of a shard's log: it gathers records, stores them one object at a time, applies each object to the
- * state and only then answers (rule R1). The first position that it cannot have closes it for good (rule R3).
+ * The owner's end of a shard's log: it gathers records, has them stored as objects, applies each object to the
+ * state in order and only then answers (rule R1). The first position that it cannot have closes it for good (rule R3).
  * Everything here runs on the loop.
  */
 public final class ShardLog {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLog.class);
     private static final long MAX_OBJECT_BYTES = 16 << 20;
     private static final long RECORD_OVERHEAD_BYTES = 256;
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    /** So many waiting bytes are worth a write of their own. */
+    private static final long FULL_BYTES = MAX_OBJECT_BYTES / 2;
+
+    /** Several times what a write should take. One more may then go out, so that its records do not wait twice. */
+    private static final Duration LATE = Duration.ofMillis(250);
+
+    static final int MOST_IN_FLIGHT = 4;
 
     /** Whether a record may wait for others to share its write. */
     public enum Pace {
@@ -48,21 +56,27 @@ public final class ShardLog {
     private final LogState state;
     private final Environment env;
     private final Counters counters;
-    private final RollbackDetector rollbackDetector;
     private final Duration retention;
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
+
+    /** The entries of each object that has been sent and has not counted, oldest first. */
+    private final Deque<List<Entry>> sending = new ArrayDeque<>();
+
     private final CompletableFuture<Void> closed = Futures.pending();
     private final List<Runnable> afterEachObject = new ArrayList<>();
+    private final List<Runnable> afterEachMove = new ArrayList<>();
     private Runnable fetch = () -> {};
     private LongConsumer meter = _ -> {};
-    private List<Entry> sending = List.of();
+    private SegmentWriter segment;
+    private int bucket;
     private Scheduler.@Nullable Timer wakeUp;
     private String whyClosed = "";
     private boolean ending;
     private boolean flushQueued;
     private int urgent;
     private long heldBytes;
+    private long waitingBytes;
     private long readableUntilMillis;
     private long promisedUntilMillis;
     private long sentNanos;
@@ -72,7 +86,8 @@ public final class ShardLog {
         this.state = state;
         this.env = env;
         this.counters = counters;
-        this.rollbackDetector = new RollbackDetector(env, state);
+        this.segment = new SegmentWriter(env, state, new Progress());
+        this.bucket = state.folder().numberAmong(env.store().buckets());
         this.retention = retention;
         this.readableUntilMillis = state.writtenAtMillis() + retention.toMillis();
         this.promisedUntilMillis = readableUntilMillis;
@@ -102,15 +117,38 @@ public final class ShardLog {
         return enqueue(null, pace).thenAccept(_ -> {});
     }
 
+    /**
+     * As good as a {@link #barrier}, but an idle log is only read: a successor's link would be at its next position, for ever. No
+     * receipt can rest on it, since it logs no promise.
+     */
+    public CompletableFuture<Void> confirm() {
+        return confirm(nextUnsent());
+    }
+
+    private CompletableFuture<Void> confirm(long proof) {
+        if (state.position() >= proof) {
+            return Futures.done();
+        }
+        if (!waiting.isEmpty() || !canMove()) {
+            return barrier(Pace.GATHER);
+        }
+        if (!sending.isEmpty()) {
+            return sending.getLast().getLast().outcome().thenCompose(_ -> confirm(proof));
+        }
+        return segment.endsBefore(state.keyAt(nextUnsent()))
+                .thenCompose(isLast ->
+                        (isLast && isOpen()) || state.position() >= proof ? Futures.done() : barrier(Pace.NOW));
+    }
+
     /** The first position that has not been sent. Once the state reaches it, it has served as a barrier. */
     public long nextUnsent() {
-        return state.position() + (sending.isEmpty() ? 1 : 2);
+        return segment.nextUnsent();
     }
 
     /**
      * Submits a seal ahead of the waiting records. None of them is acknowledged, so it need not cover their rows.
      *
-     * @param rowsAreFinal runs, before the seal is sent, as soon as no rows for the tablet are ahead of it
+     * @param rowsAreFinal runs, before the seal is applied, as soon as no rows for the tablet are ahead of it
      */
     public CompletableFuture<Outcome> sealFirst(TabletRef tablet, Runnable rowsAreFinal) {
         if (!isOpen()) {
@@ -119,11 +157,12 @@ public final class ShardLog {
         CompletableFuture<Outcome> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         waiting.addFirst(waiting.removeLast());
         sending.stream()
+                .flatMap(List::stream)
                 .filter(entry -> entry.record() instanceof LogRecord.OfTablet rows
                         && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)
                         && rows.tablet().index() == tablet.index()
                         && rows.tablet().table().equals(tablet.table()))
-                .findAny()
+                .reduce((_, later) -> later)
                 .ifPresentOrElse(rows -> rows.outcome().thenRun(rowsAreFinal), rowsAreFinal);
         return sealed;
     }
@@ -135,13 +174,41 @@ public final class ShardLog {
         return stored;
     }
 
+    /**
+     * Ends the segment with a link to a new one in that bucket, where the records that have not counted are sent again. It
+     * needs one write and one round of reads in the old bucket. Does nothing unless the log {@link #canMove}.
+     */
+    public void moveTo(int number) {
+        if (canMove() && number != bucket) {
+            LogFolder target = state.folder().in(number, env.store().buckets());
+            List<LogRecord> claim = List.of(Objects.requireNonNull(state.claim()));
+            segment.leave(position -> objectAt(position, state.epoch(), claim).linkingTo(target.bucket()));
+        }
+    }
+
+    public boolean canMove() {
+        return isOpen() && !segment.isLeaving();
+    }
+
+    /** The number of the bucket that the log is in. */
+    public int bucket() {
+        return bucket;
+    }
+
+    /** Runs the action whenever {@link #bucket} has changed. */
+    public void onMove(Runnable action) {
+        afterEachMove.add(action);
+    }
+
     /** Stops writing and tells everyone who waits. */
     public void close(String why) {
         if (isClosed()) {
             return;
         }
         whyClosed = why;
-        var abandoned = new ArrayList<>(sending);
+        segment.stop();
+        var abandoned = new ArrayList<Entry>();
+        sending.forEach(abandoned::addAll);
         abandoned.addAll(waiting);
         waiting.clear();
         hold(-heldBytes);
@@ -197,9 +264,9 @@ public final class ShardLog {
         return heldBytes;
     }
 
-    /** How long the object that is being stored has taken so far. */
+    /** How long the oldest object that is being stored has taken so far. */
     public Duration waitingForStore() {
-        return sending.isEmpty() ? Duration.ZERO : Duration.ofNanos(env.loop().nanoTime() - sentNanos);
+        return segment.waited();
     }
 
     public TidewaterException moved() {
@@ -213,6 +280,7 @@ public final class ShardLog {
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
         var entry = new Entry(record, pace, bytes, Futures.pending());
         waiting.add(entry);
+        waitingBytes += bytes;
         hold(bytes);
         urgent += pace == Pace.NOW ? 1 : 0;
         arrangeFlush();
@@ -224,18 +292,47 @@ public final class ShardLog {
         meter.accept(heldBytes);
     }
 
-    /** The gathering time runs from the last send, so a quiet shard writes at once and a busy one at a fixed rate. */
+    /**
+     * How long until the waiting records should be sent, or nothing if an earlier object must count first. The gathering time
+     * runs from the last send, so a quiet shard writes at once and a busy one at a fixed rate. A write goes beside another only
+     * if it is full or that one is late, which keeps within that rate. A fence never does, so a stored split is no stray.
+     */
+    private OptionalLong nanosToNextSend() {
+        if (waiting.isEmpty()
+                || segment.isLeaving()
+                || sending.size() >= (waiting.element().record() instanceof LogRecord.Fence ? 1 : MOST_IN_FLIGHT)) {
+            return OptionalLong.empty();
+        }
+        long now = env.loop().nanoTime();
+        if (waitingBytes >= FULL_BYTES) {
+            return OptionalLong.of(0);
+        }
+        if (sending.isEmpty()) {
+            return OptionalLong.of(urgent > 0 ? 0 : nextSendNanos - now);
+        }
+        return sending.size() == 1
+                ? OptionalLong.of(Math.max(nextSendNanos - now, sentNanos + LATE.toNanos() - now))
+                : OptionalLong.empty();
+    }
+
     private void arrangeFlush() {
-        if (flushQueued || !sending.isEmpty() || waiting.isEmpty()) {
+        OptionalLong waitNanos = flushQueued ? OptionalLong.empty() : nanosToNextSend();
+        if (waitNanos.isEmpty()) {
             return;
         }
-        long waitNanos = nextSendNanos - env.loop().nanoTime();
-        if (urgent > 0 || waitNanos <= 0 || heldBytes >= MAX_OBJECT_BYTES / 2) {
+        if (waitNanos.getAsLong() <= 0) {
             // Not at once: records submitted later in this turn of the loop should share the object.
             flushQueued = true;
             env.loop().execute(this::flush);
         } else if (wakeUp == null) {
-            wakeUp = env.loop().schedule(Duration.ofNanos(waitNanos), this::flush);
+            wakeUp = env.loop().schedule(Duration.ofNanos(waitNanos.getAsLong()), this::flush);
+        }
+    }
+
+    private void cancelWakeUp() {
+        if (wakeUp != null) {
+            wakeUp.cancel();
+            wakeUp = null;
         }
     }
 
@@ -244,36 +341,42 @@ public final class ShardLog {
         flushQueued = true;
         fetch.run();
         flushQueued = false;
-        if (wakeUp != null) {
-            wakeUp.cancel();
-            wakeUp = null;
+        cancelWakeUp();
+        if (nanosToNextSend().orElse(1) <= 0) {
+            sending.add(takeBatch());
+            send(sending.getLast());
         }
-        if (!sending.isEmpty() || waiting.isEmpty()) {
-            return;
-        }
-        sending = takeBatch();
+        arrangeFlush();
+    }
+
+    private void send(List<Entry> batch) {
         sentNanos = env.loop().nanoTime();
         nextSendNanos = sentNanos + gather.get().toNanos();
         List<LogRecord> records =
-                sending.stream().map(Entry::record).filter(Objects::nonNull).toList();
-        long epoch = state.epoch() + (sending.getFirst().record() instanceof LogRecord.Claim ? 1 : 0);
+                batch.stream().map(Entry::record).filter(Objects::nonNull).toList();
+        segment.send(
+                batch.getFirst().record() instanceof LogRecord.Claim
+                        ? objectAt(nextUnsent(), state.epoch() + 1, records)
+                                .linkingTo(state.folder().bucket())
+                        : objectAt(nextUnsent(), state.epoch(), records));
+    }
+
+    private LogObject objectAt(long position, long epoch, List<LogRecord> records) {
         long now = env.loop().wallMillis();
-        var object = new LogObject(
+        return new LogObject(
                 state.shard().name(),
-                state.position() + 1,
+                state.chain().placeOf(position),
+                state.position(),
                 epoch,
                 now,
                 retention.toMillis() + lagBehindStore(now),
                 records);
-        Futures.supplyAsync(() -> object.encode(env.level().current()), env.background())
-                .thenAccept(bytes -> store(object, bytes))
-                .exceptionallyAsync(this::halt, env.loop());
     }
 
     /** Receipts name a time on the store's clock, so a node that is behind it promises that much more. */
     private long lagBehindStore(long nowMillis) {
         return env.store()
-                .storeTime(Keys.logOf(state.shard()))
+                .storeTime(state.folder().log())
                 .map(time -> Math.max(0, time.earliestMillis() - nowMillis))
                 .orElse(0L);
     }
@@ -286,6 +389,7 @@ public final class ShardLog {
             Entry entry = waiting.remove();
             batch.add(entry);
             bytes += entry.bytes();
+            waitingBytes -= entry.bytes();
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
         } while (!waiting.isEmpty()
                 && bytes < MAX_OBJECT_BYTES
@@ -293,60 +397,55 @@ public final class ShardLog {
         return batch;
     }
 
-    /** A position is never skipped: after an unknown outcome the same bytes go again. */
-    private void store(LogObject object, byte[] bytes) {
-        // A successor's claim acknowledges nothing, and the successor lists the log itself. A node that is giving a
-        // shard up because its reads fail must still be able to write it.
-        var created = object.holdsClaim()
-                ? env.store().create(Keys.log(state.shard(), object.position()), bytes)
-                : rollbackDetector.create(object.position(), bytes);
-        created.handleAsync(
-                        (rival, failure) -> {
-                            if (isClosed()) {
-                                return null;
-                            }
-                            if (failure != null
-                                    && TidewaterException.from(failure) instanceof RollbackDetector.Broken lost) {
-                                close(String.valueOf(lost.getMessage()));
-                            } else if (failure != null) {
-                                LOG.warn(
-                                        "shard {} cannot write its log: {}",
-                                        state.shard(),
-                                        TidewaterException.from(failure).getMessage());
-                                env.loop().schedule(RETRY_PAUSE, () -> store(object, bytes));
-                            } else if (rival.isPresent()) {
-                                close("another node claimed it at position " + object.position());
-                            } else {
-                                counted(object);
-                            }
-                            return null;
-                        },
-                        env.loop())
-                .exceptionally(this::halt);
-    }
-
-    private void counted(LogObject object) {
-        Iterator<Outcome> outcomes = state.apply(object).iterator();
+    private List<Outcome> apply(LogObject object) {
+        List<Outcome> outcomes = state.apply(object);
         readableUntilMillis = object.writtenAtMillis() + Objects.requireNonNull(object.retentionMillis());
         promisedUntilMillis = Math.max(promisedUntilMillis, readableUntilMillis);
         counters.increment(Counters.Count.LOG_OBJECTS);
-        List<Entry> stored = sending;
-        sending = List.of();
-        afterEachObject.forEach(Runnable::run);
-        for (Entry entry : stored) {
-            hold(-entry.bytes());
-            entry.outcome().complete(entry.record() == null ? Outcome.DONE : outcomes.next());
-        }
-        if (stored.getFirst().record() instanceof LogRecord.Fence) {
-            close("its log has ended");
-        }
-        arrangeFlush();
+        return outcomes;
     }
 
-    /** The state may be half changed, so nothing more is answered from it. */
-    private @Nullable Void halt(Throwable broken) {
-        LOG.error("shard {} stops on a broken invariant", state.shard(), broken);
-        close("it broke an invariant");
-        return null;
+    private final class Progress implements SegmentWriter.Listener {
+        @Override
+        public void counted(LogObject object) {
+            Iterator<Outcome> outcomes = apply(object).iterator();
+            List<Entry> stored = sending.remove();
+            cancelWakeUp();
+            afterEachObject.forEach(Runnable::run);
+            for (Entry entry : stored) {
+                hold(-entry.bytes());
+                entry.outcome().complete(entry.record() == null ? Outcome.DONE : outcomes.next());
+            }
+            if (stored.getFirst().record() instanceof LogRecord.Fence) {
+                close("its log has ended");
+            }
+            arrangeFlush();
+        }
+
+        @Override
+        public void left(LogObject link) {
+            apply(link);
+            int from = bucket;
+            bucket = state.folder().numberAmong(env.store().buckets());
+            LOG.info("the log of shard {} has moved from bucket number {} to {}", state.shard(), from, bucket);
+            counters.increment(Counters.Count.LOG_MOVES);
+            segment = new SegmentWriter(env, state, this);
+            sending.forEach(ShardLog.this::send);
+            afterEachObject.forEach(Runnable::run);
+            afterEachMove.forEach(Runnable::run);
+            arrangeFlush();
+        }
+
+        @Override
+        public void lost(String why) {
+            close(why);
+        }
+
+        /** The state may be half changed, so nothing more is answered from it. */
+        @Override
+        public void broke(Throwable cause) {
+            LOG.error("shard {} stops on a broken invariant", state.shard(), cause);
+            close("it broke an invariant");
+        }
     }
 }

@@ -5,6 +5,8 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
@@ -18,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to become a shard's owner: replay, claim, and make sure that the claim is real (rules R3 and R4). */
+/** One attempt to become a shard's owner: replay, link, and make sure that the link is real (rules R3 and R4). */
 public final class Takeover<S extends LogState> {
     public static final String AFTER_A_LOSS =
             "If the bucket was wound back, or is a copy, make a new cluster from it with `tidewater restore`. Otherwise put"
@@ -28,6 +30,9 @@ public final class Takeover<S extends LogState> {
 
     /** A replay that takes longer may be waiting for a bucket that is down. */
     private static final Duration STUCK = Duration.ofSeconds(2);
+
+    /** A dead owner's last write may take one position. An owner that takes this many is alive. */
+    private static final int MOST_RACES = 2;
 
     /** What to do about the claim that a shard already has. It decides who tries, never who owns. */
     public enum Verdict {
@@ -66,9 +71,16 @@ public final class Takeover<S extends LogState> {
     private final long servedEpoch;
     private final Judge judge;
     private final HighWaterMarks highWater;
-    private final CompletableFuture<Void> marksRead;
+    private final CompletableFuture<Boolean> marksRead;
+
+    /** The same, but without the bucket in which the log began, if that is down. */
+    private final CompletableFuture<Boolean> marksSettled;
+
     private long judgedEpoch = -1;
     private long judgedSinceNanos;
+
+    /** How many positions of the present segment this attempt has lost to its owner. */
+    private int racesLost;
 
     /** How far the log was known to have reached before the present replay began, once a replay has fallen short. */
     private long owed;
@@ -89,7 +101,9 @@ public final class Takeover<S extends LogState> {
         this.servedEpoch = servedEpoch;
         this.judge = judge;
         this.highWater = highWater;
-        this.marksRead = highWater.readMarks(shard);
+        HighWaterMarks.Reading marks = highWater.findMarks(shard);
+        this.marksRead = marks.await(true);
+        this.marksSettled = marks.await(false);
     }
 
     /** Completes on the loop. If it fails, a claim may still land, and a later attempt will find it. */
@@ -104,7 +118,10 @@ public final class Takeover<S extends LogState> {
 
     /** Goes on from a replay that was begun elsewhere. */
     public CompletableFuture<Outcome<S>> runFrom(CompletableFuture<Replay.Result<S>> loaded) {
-        CompletableFuture<Replay.Result<S>> replayed = marksRead.thenCompose(_ -> unlessOutlived(loaded));
+        CompletableFuture<Replay.Result<S>> replayed = loaded.handle(
+                        (result, failure) -> failure != null || needsFirstBucket(result) ? marksRead : marksSettled)
+                .thenCompose(read -> read)
+                .thenCompose(_ -> unlessOutlived(loaded));
         CompletableFuture<Outcome<S>> outcome = Futures.pending();
         Scheduler.Timer stuck = env.loop().schedule(STUCK, () -> {
             if (!replayed.isDone()) {
@@ -128,6 +145,14 @@ public final class Takeover<S extends LogState> {
             }
         });
         return outcome;
+    }
+
+    private boolean needsFirstBucket(Replay.Result<S> replayed) {
+        return replayed.state().foldersAfter(replayed.snapshotPosition()).contains(LogFolder.firstOf(shard));
+    }
+
+    private CompletableFuture<Outcome<S>> startOver(Replay.Result<S> replayed) {
+        return runFrom(replay.reload(replayed));
     }
 
     /** A child's snapshot may have landed after a loss undid its split. An ancestor has then gone further than it has. */
@@ -203,7 +228,7 @@ public final class Takeover<S extends LogState> {
         if (owed == 0 && state.position() < highWater.reached(shard)) {
             // Usually the replay is only older than the news.
             owed = highWater.reached(shard);
-            return run();
+            return startOver(replayed);
         }
         if (state.position() < owed) {
             return unlessOvertaken(replayed, () -> refuse(state));
@@ -218,8 +243,8 @@ public final class Takeover<S extends LogState> {
         return switch (judge.judge(last, Duration.ofNanos(env.loop().nanoTime() - judgedSinceNanos))) {
             case YIELD -> Futures.completed(new Yielded<S>());
             case UNSURE -> env.loop().sleep(SECOND_THOUGHT).thenCompose(_ -> decide(replayed));
-            // A claim at the end may have landed in a trimmed hole. One built on it could take the log's true next
-            // position with an epoch that does not follow, and no replay would get past that.
+            // A link at the end may have landed in a trimmed hole. Nothing may be written in the segment that it names,
+            // since every object is evidence of how far the log has come.
             case DISPLACE -> state.endsWithFence() ? unlessOvertaken(replayed, () -> claim(replayed)) : claim(replayed);
         };
     }
@@ -230,12 +255,12 @@ public final class Takeover<S extends LogState> {
      */
     private CompletableFuture<Outcome<S>> confirm(Replay.Result<S> claimed) {
         CompletableFuture<Boolean> founded = replay.isFounded(claimed);
-        CompletableFuture<Void> ancestry = readAncestry(claimed.state());
+        CompletableFuture<Void> ancestry = readAncestry(claimed.state(), needsFirstBucket(claimed));
         return unlessOvertaken(
                 claimed,
                 () -> env.loop()
                         .resume(founded)
-                        .thenCompose(stands -> stands ? winByDescent(claimed, ancestry) : run()));
+                        .thenCompose(stands -> stands ? winByDescent(claimed, ancestry) : startOver(claimed)));
     }
 
     private CompletableFuture<Outcome<S>> winByDescent(Replay.Result<S> claimed, CompletableFuture<Void> ancestry) {
@@ -255,19 +280,23 @@ public final class Takeover<S extends LogState> {
      * ancestor whose bucket is down is passed over, but the parent only if the shard has been served before. A loss that
      * undid an earlier split took the parent's log too.
      */
-    private CompletableFuture<Void> readAncestry(S claimed) {
+    private CompletableFuture<Void> readAncestry(S claimed, boolean needsFirstBucket) {
         long position = claimed.position();
         List<ShardId> ancestors = replay.ancestorsOf(shard);
         if (ancestors.isEmpty()) {
             return Futures.done();
         }
-        CompletableFuture<Boolean> marked = highWater.findMark(shard);
+        CompletableFuture<Boolean> marked = highWater.findMarks(shard).await(needsFirstBucket);
         CompletableFuture<Void> read = marked.thenRun(() -> {});
         List<Long> claims = claimed.fences();
+        String firstClaim = claimed.keyAt(claims.getFirst());
         for (ShardId ancestor : ancestors) {
             CompletableFuture<Long> end = endOf(
                     ancestor,
-                    () -> ancestor.equals(ancestors.getFirst()) ? wasServed(claims, marked) : Futures.completed(true));
+                    claimed.folder(),
+                    () -> ancestor.equals(ancestors.getFirst())
+                            ? wasServed(claims, firstClaim, marked)
+                            : Futures.completed(true));
             // The failure of the furthest ancestor comes first, since it explains those of the others.
             CompletableFuture<Void> nearer = read;
             read = end.thenCompose(at -> {
@@ -284,27 +313,30 @@ public final class Takeover<S extends LogState> {
      * Whether the store shows that the shard was served before the last of its claims, which a loss that undid it would
      * hide. A node that wakes can store claims again if it had not yet won, and a mark or records if it had, but not both.
      */
-    private CompletableFuture<Boolean> wasServed(List<Long> claims, CompletableFuture<Boolean> marked) {
+    private CompletableFuture<Boolean> wasServed(
+            List<Long> claims, String firstClaim, CompletableFuture<Boolean> marked) {
         if (claims.size() < 2) {
             return Futures.completed(false);
         }
         boolean hasRecords = claims.getLast() - claims.getFirst() >= claims.size();
         return env.store()
-                .peek(Keys.log(shard, claims.getFirst()), 0, 1)
+                .peek(firstClaim, 0, 1)
                 .thenCombine(marked, (first, hasMark) -> first.isPresent() && (hasRecords || hasMark));
     }
 
     /** Gives 0 if the ancestor lies in another bucket, which does not answer, and can be done without. */
-    private CompletableFuture<Long> endOf(ShardId ancestor, Supplier<CompletableFuture<Boolean>> dispensable) {
+    private CompletableFuture<Long> endOf(
+            ShardId ancestor, LogFolder own, Supplier<CompletableFuture<Boolean>> dispensable) {
         CompletableFuture<Optional<Long>> asked = replay.findSplit(ancestor);
-        CompletableFuture<Optional<Long>> split = asked;
         var buckets = env.store().buckets();
-        if (!buckets.numberOf(Keys.logOf(ancestor)).equals(buckets.numberOf(Keys.logOf(shard)))) {
-            split = highWater
-                    .unlessDown(asked.thenApply(_ -> true), false)
-                    .thenCompose(answered -> answered ? Futures.completed(false) : dispensable.get())
-                    .thenCompose(passOver -> passOver ? Futures.completed(Optional.of(0L)) : asked);
-        }
+        boolean beganElsewhere = LogFolder.firstOf(ancestor).numberAmong(buckets) != own.numberAmong(buckets);
+        Supplier<CompletableFuture<Boolean>> mayPassOver =
+                () -> (beganElsewhere ? Futures.completed(true) : replay.hasMoved(ancestor))
+                        .thenCompose(elsewhere -> elsewhere ? dispensable.get() : Futures.completed(false));
+        CompletableFuture<Optional<Long>> split = highWater
+                .unlessDown(asked.thenApply(_ -> true), false)
+                .thenCompose(answered -> answered ? Futures.completed(false) : mayPassOver.get())
+                .thenCompose(passOver -> passOver ? Futures.completed(Optional.of(0L)) : asked);
         return split.thenCompose(found -> found.map(Futures::completed).orElseGet(() -> replay.requireSplit(ancestor)));
     }
 
@@ -318,39 +350,63 @@ public final class Takeover<S extends LogState> {
         return env.loop().resume(highWater.keep(shard.name(), owed)).thenApply(_ -> {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
-                    "the log in " + Keys.logOf(shard) + " ends at position " + state.position() + ", but had reached "
-                            + owed + ". " + AFTER_A_LOSS);
+                    "the log in " + state.folder().log() + " ends at position " + state.position()
+                            + ", but had reached " + owed + ". " + AFTER_A_LOSS);
         });
     }
 
     private CompletableFuture<Outcome<S>> unlessOvertaken(
             Replay.Result<S> replayed, Supplier<CompletableFuture<Outcome<S>>> next) {
-        return env.loop().resume(replay.isOvertaken(replayed)).thenCompose(overtaken -> overtaken ? run() : next.get());
+        return env.loop()
+                .resume(replay.isOvertaken(replayed))
+                .thenCompose(overtaken -> overtaken ? startOver(replayed) : next.get());
     }
 
     private CompletableFuture<Outcome<S>> claim(Replay.Result<S> replayed) {
         S state = replayed.state();
-        var claim = new LogObject(
-                shard.name(),
-                state.position() + 1,
-                state.epoch() + 1,
-                env.loop().wallMillis(),
-                List.of(mine));
-        CompletableFuture<LogObject> there = env.store()
-                .create(
-                        Keys.log(shard, claim.position()),
-                        claim.encode(env.level().current()))
-                .thenApplyAsync(
-                        rival -> rival.map(bytes -> LogObject.decode(shard, claim.position(), bytes))
-                                .orElse(claim),
-                        env.background());
-        return env.loop().resume(there).thenCompose(object -> {
+        // The first segment's epoch may yet change, and a link with the wrong one would end the log for good.
+        if (racesLost >= MOST_RACES && !state.chain().last().equals(Segment.FIRST)) {
+            racesLost = 0;
+            return headOff(state, 2L * ShardLog.MOST_IN_FLIGHT)
+                    .thenCompose(_ -> runFrom(replay.resume(shard, Futures.completed(replayed))));
+        }
+        return env.loop().resume(link(state, state.position() + 1)).thenCompose(object -> {
             if (!state.isContinuedBy(object)) {
-                return run();
+                return startOver(replayed);
             }
             state.apply(object);
+            racesLost = object.holdsClaim() ? 0 : racesLost + 1;
             boolean behindMyself = state.epoch() <= servedEpoch && object.holdsClaim();
-            return behindMyself ? run() : decide(replayed);
+            return behindMyself ? startOver(replayed) : decide(replayed);
         });
+    }
+
+    /**
+     * A busy owner always has the first free position in flight, and writes faster than lost races are read. So a link goes
+     * ahead of it, four times as far each time, until one is stored. The owner cannot pass that, and whichever link comes first counts.
+     */
+    private CompletableFuture<Void> headOff(S state, long lead) {
+        return env.loop()
+                .resume(link(state, state.position() + lead))
+                .thenCompose(there -> there.holdsClaim() ? Futures.done() : headOff(state, 4 * lead));
+    }
+
+    /** Gives what the position then holds. */
+    private CompletableFuture<LogObject> link(S state, long position) {
+        LogObject link = new LogObject(
+                        shard.name(),
+                        state.chain().placeOf(position),
+                        state.position(),
+                        state.epoch() + 1,
+                        env.loop().wallMillis(),
+                        null,
+                        List.of(mine))
+                .linkingTo(state.folder().bucket());
+        return env.store()
+                .create(link.key(), link.encode(env.level().current()))
+                .thenApplyAsync(
+                        rival -> rival.map(bytes -> LogObject.decode(link.key(), bytes))
+                                .orElse(link),
+                        env.background());
     }
 }

@@ -1,7 +1,12 @@
 package io.tidewater.core.log;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -11,7 +16,9 @@ import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores snapshots and deletes what they make needless, in the order that rule R4 requires. */
 public final class Trimmer {
@@ -22,8 +29,27 @@ public final class Trimmer {
      */
     private static final int LOOK_BACK = 6000;
 
+    /** What a snapshot makes needless: every earlier object and snapshot but the log's fences. So strays go too. */
+    private record Cut(LogFolder folder, long position, Set<String> kept) {
+        static Cut of(ShardId shard, long position, Chain chain, List<Long> fences) {
+            return new Cut(
+                    chain.foldersAfter(position, shard).getFirst(),
+                    position,
+                    chain.kept(fences).stream()
+                            .map(place -> place.keyIn(shard.name()))
+                            .collect(Collectors.toSet()));
+        }
+
+        List<String> spent(List<String> log, List<String> snapshots) {
+            return Stream.concat(log.stream().filter(key -> !kept.contains(key)), snapshots.stream())
+                    .filter(key -> Keys.numberIn(key) < position)
+                    .toList();
+        }
+    }
+
     private final Environment env;
     private final Counters counters;
+    private @Nullable LogFolder trimmedFolder;
     private long trimmedThrough;
     private boolean searchedWhole;
 
@@ -37,36 +63,72 @@ public final class Trimmer {
      * position stays, so that if the snapshot is ever lost, a replay meets a hole and not what looks like a short log.
      */
     public CompletableFuture<Void> saveAndTrim(Snapshot snapshot) {
-        ObjectStore store = env.store();
-        ShardId shard = snapshot.shard();
-        String recent = trimmedThrough > LOOK_BACK ? Keys.snapshot(shard, trimmedThrough - LOOK_BACK) : "";
+        LogFolder folder = snapshot.folder();
+        var cut = Cut.of(snapshot.shard(), snapshot.position(), snapshot.chain(), snapshot.fences());
+        long recent = trimmedThrough - LOOK_BACK;
+        boolean stayed = folder.equals(trimmedFolder);
         CompletableFuture<Void> done = requireLog(snapshot)
                 .thenApplyAsync(_ -> snapshot.encode(env.level().current()), env.chores())
-                .thenCompose(bytes -> store.upload(snapshot.key(), bytes))
-                .thenCompose(_ -> store.list(Keys.snapshotsOf(shard), recent, Integer.MAX_VALUE))
-                .thenCompose(snapshots -> {
-                    // Snapshots are deleted last, so the oldest shows how far the log was trimmed, by any owner.
-                    long oldest = snapshots.isEmpty() ? 0 : Keys.numberIn(snapshots.getFirst());
-                    return trim(snapshot, oldest - LOOK_BACK, snapshots);
-                });
+                .thenCompose(bytes -> env.store().upload(snapshot.key(), bytes))
+                .thenCompose(_ -> findSpent(folder, cut, stayed ? recent : 0))
+                .thenCompose(this::delete);
         return env.loop().resume(done).thenRun(() -> {
             counters.increment(Counters.Count.SNAPSHOTS);
             trimmedThrough = snapshot.position();
-            searchWholeLog(snapshot);
+            trimmedFolder = folder;
+            searchWholeLog(folder, cut);
         });
     }
 
-    /** Whether any of what the snapshot at this position makes needless is still stored. */
-    public CompletableFuture<Boolean> isUnfinished(ShardId shard, long position, List<Long> fences) {
-        long from = Math.max(0, position - LOOK_BACK);
+    /** The same for the snapshot that closes a split shard's log, in every folder that the log has been in. */
+    public CompletableFuture<Void> close(Snapshot last) {
+        var cut = Cut.of(last.shard(), last.position(), last.chain(), last.fences());
+        return saveAndTrim(last)
+                .thenCompose(_ -> env.loop()
+                        .resume(Futures.allOf(last.chain().foldersAfter(0, last.shard()).stream()
+                                .filter(folder -> !folder.equals(last.folder()))
+                                .map(folder -> trimElsewhere(folder, cut))
+                                .toArray(CompletableFuture[]::new))));
+    }
+
+    /** Deletes what the stored snapshot at this position makes needless in a folder other than its own. */
+    public CompletableFuture<Void> trimElsewhere(LogFolder folder, LogState state, long position) {
+        return trimElsewhere(folder, Cut.of(state.shard(), position, state.chain(), state.fences()));
+    }
+
+    /** The marker goes first, so that whoever meets the hole finds the reason in the same bucket. */
+    private CompletableFuture<Void> trimElsewhere(LogFolder folder, Cut cut) {
+        ObjectStore store = env.store();
+        return findSpent(folder, cut, 0)
+                .thenCompose(spent -> spent.stream().allMatch(LogFolder::isMarker)
+                        ? Futures.done()
+                        : requireSnapshot(cut)
+                                .thenCompose(_ -> store.upload(folder.marker(cut.position()), new byte[0]))
+                                .thenCompose(_ -> delete(spent)));
+    }
+
+    /** If the snapshot's bucket has been wound back, what the others hold is all that is left. */
+    private CompletableFuture<Void> requireSnapshot(Cut cut) {
+        LogFolder folder = cut.folder();
         return env.store()
-                .list(Keys.logOf(shard), Keys.log(shard, from), Integer.MAX_VALUE)
+                .list(folder.snapshots(), folder.snapshotsAfter(cut.position() - 1), 1)
+                .thenAccept(found -> {
+                    if (found.isEmpty()) {
+                        throw new TidewaterException(
+                                ErrorCode.CORRUPT, "the store has lost " + folder.snapshot(cut.position()));
+                    }
+                });
+    }
+
+    /** Whether any of what the snapshot at this position makes needless is still stored in its folder. */
+    public CompletableFuture<Boolean> isUnfinished(LogState state, long position) {
+        var cut = Cut.of(state.shard(), position, state.chain(), state.fences());
+        LogFolder folder = cut.folder();
+        long from = Math.max(0, position - LOOK_BACK);
+        return logAfter(folder, from)
                 .thenCombine(
-                        env.store().list(Keys.snapshotsOf(shard), Keys.snapshot(shard, from), 1),
-                        (log, oldest) -> Stream.concat(
-                                        log.stream().filter(key -> !fences.contains(Keys.numberIn(key))),
-                                        oldest.stream())
-                                .anyMatch(key -> Keys.numberIn(key) < position));
+                        env.store().list(folder.snapshots(), folder.snapshot(from), 1),
+                        (log, oldest) -> !cut.spent(log, oldest).isEmpty());
     }
 
     /**
@@ -77,44 +139,45 @@ public final class Trimmer {
         if (snapshot.split()) {
             return Futures.done();
         }
-        String key = Keys.log(snapshot.shard(), snapshot.position());
+        LogPlace place = snapshot.chain().placeOf(snapshot.position());
+        String key = place.keyIn(snapshot.shard().name());
         return env.store()
                 .find(key)
                 .thenApplyAsync(
-                        found -> found.map(bytes -> LogObject.decode(snapshot.shard(), snapshot.position(), bytes))
+                        found -> found.map(bytes -> LogObject.decode(key, bytes))
                                 .filter(stored -> stored.epoch() == snapshot.epoch()
                                         && stored.writtenAtMillis() == snapshot.writtenAtMillis()),
                         env.chores())
                 .thenCompose(own -> own.isPresent()
                         ? Futures.done()
                         : RollbackDetector.requireTrimmed(
-                                env.store(), snapshot.shard(), snapshot.position(), snapshot.position()));
+                                env.store(), snapshot.shard().name(), place, snapshot.position()));
     }
 
     /** Once for each owner, for what landed later still. It may take minutes, so nothing waits for it. */
-    private void searchWholeLog(Snapshot snapshot) {
-        if (!searchedWhole && snapshot.position() > LOOK_BACK) {
+    private void searchWholeLog(LogFolder folder, Cut cut) {
+        if (!searchedWhole && cut.position() > LOOK_BACK) {
             searchedWhole = true;
             env.loop()
-                    .resume(trim(snapshot, 0, List.of()))
+                    .resume(logAfter(folder, 0).thenCompose(log -> delete(cut.spent(log, List.of()))))
                     .whenComplete((_, failure) -> searchedWhole = failure == null);
         }
     }
 
-    private CompletableFuture<Void> trim(Snapshot snapshot, long after, List<String> snapshots) {
-        ShardId shard = snapshot.shard();
-        Set<Long> fences = Set.copyOf(snapshot.fences());
+    /** Snapshots and markers are deleted last, so the oldest shows how far the folder was trimmed, by any owner. */
+    private CompletableFuture<List<String>> findSpent(LogFolder folder, Cut cut, long snapshotsAfter) {
         return env.store()
-                .list(Keys.logOf(shard), Keys.log(shard, Math.max(0, after)), Integer.MAX_VALUE)
-                .thenCompose(log -> {
-                    List<String> spent = Stream.concat(
-                                    log.stream().filter(key -> !fences.contains(Keys.numberIn(key))),
-                                    snapshots.stream())
-                            .filter(key -> Keys.numberIn(key) < snapshot.position())
-                            .toList();
-                    return env.store()
-                            .delete(spent)
-                            .thenRun(() -> counters.add(Counters.Count.DELETED_OBJECTS, spent.size()));
-                });
+                .list(folder.snapshots(), snapshotsAfter > 0 ? folder.snapshot(snapshotsAfter) : "", Integer.MAX_VALUE)
+                .thenCompose(snapshots -> logAfter(
+                                folder, snapshots.isEmpty() ? 0 : Keys.numberIn(snapshots.getFirst()) - LOOK_BACK)
+                        .thenApply(log -> cut.spent(log, snapshots)));
+    }
+
+    private CompletableFuture<List<String>> logAfter(LogFolder folder, long position) {
+        return env.store().list(folder.log(), folder.logAfter(Math.max(0, position)), Integer.MAX_VALUE);
+    }
+
+    private CompletableFuture<Void> delete(List<String> spent) {
+        return env.store().delete(spent).thenRun(() -> counters.add(Counters.Count.DELETED_OBJECTS, spent.size()));
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -85,8 +86,14 @@ final class UpgradeFences {
     private CompletableFuture<Boolean> isFenced(ShardId shard) {
         ObjectStore store = env.store();
         return store.list(Keys.snapshotsOf(shard))
-                .thenApply(snapshots -> snapshots.isEmpty() ? 0 : Keys.numberIn(snapshots.getLast()) - 1)
-                .thenCompose(after -> store.list(Keys.logOf(shard), Keys.log(shard, after), Integer.MAX_VALUE))
+                .thenCompose(snapshots -> snapshots.stream().anyMatch(LogFolder::isMarker)
+                        ? Futures.completed(true)
+                        : endsInNewFormat(shard, snapshots.isEmpty() ? 0 : Keys.numberIn(snapshots.getLast()) - 1));
+    }
+
+    private CompletableFuture<Boolean> endsInNewFormat(ShardId shard, long after) {
+        ObjectStore store = env.store();
+        return store.list(Keys.logOf(shard), Keys.log(shard, after), Integer.MAX_VALUE)
                 .thenCompose(log -> log.isEmpty()
                         ? Futures.completed(false)
                         : store.peek(log.getLast(), 0, Envelope.OVERHEAD_BYTES)

@@ -90,6 +90,7 @@ public final class Shard {
         mergeTrigger = new MergeTrigger(context, leases.workers(), merger, publisher);
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
+        new LogMover(context).start();
         new TrashCollector(context).start();
         new OrphanSweeper(context).start();
         context.chores().repeat(context.settings().sweepInterval(), context::lookForSuccessor);
@@ -116,7 +117,13 @@ public final class Shard {
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
     public static Replay<Manifest> replay(Environment env, int roots, Replay.Pacer pacer) {
-        return new Replay<>(Manifest::new, env.store(), env.background(), roots, pacer);
+        return new Replay<>(
+                Manifest::new,
+                env.store(),
+                env.background(),
+                roots,
+                pacer,
+                () -> env.loop().sleep(Replay.GRACE));
     }
 
     public ShardId id() {
@@ -215,7 +222,8 @@ public final class Shard {
     /** Ends the log with a split. The node then takes up the children like any shard without an owner. */
     public CompletableFuture<Void> split() {
         if (splitting == null || splitting.isCompletedExceptionally()) {
-            splitting = probeUpperChildsBucket()
+            splitting = Futures.allOf(
+                            id().children().stream().map(this::probeBucketOf).toArray(CompletableFuture[]::new))
                     .thenRun(packer::requireFewRows)
                     .thenCompose(_ -> log().end(new LogRecord.Split()))
                     .thenRun(() -> context.counters().increment(Counters.Count.SPLITS));
@@ -224,12 +232,11 @@ public final class Shard {
     }
 
     /** A split cannot be undone, so it must not move tables that work into a bucket that is down. */
-    private CompletableFuture<Void> probeUpperChildsBucket() {
+    private CompletableFuture<Void> probeBucketOf(ShardId child) {
         Environment env = context.env();
         ShardId shard = manifest().shard();
-        Optional<Integer> bucket =
-                env.store().buckets().numberOf(Keys.logOf(shard.children().getLast()));
-        if (bucket.equals(env.store().buckets().numberOf(Keys.logOf(shard)))) {
+        Optional<Integer> bucket = env.store().buckets().numberOf(Keys.logOf(child));
+        if (bucket.equals(Optional.of(bucket()))) {
             return Futures.done();
         }
         return env.loop()
@@ -268,6 +275,11 @@ public final class Shard {
     /** Whether a split could spread its load. */
     public boolean isDivisible() {
         return load.isDivisible();
+    }
+
+    /** The number of the bucket that its log is in now. */
+    public int bucket() {
+        return log().bucket();
     }
 
     /** How long the log object that is being stored has taken so far. */

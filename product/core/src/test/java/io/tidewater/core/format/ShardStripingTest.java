@@ -65,4 +65,13 @@ class ShardStripingTest {
         assertThat(tables.stream().flatMap(table -> table.all(striped.buckets()).stream()))
                 .containsAll(before);
     }
+
+    @Test
+    void whatFollowsALogToAnotherBucketNamesThatBucket() {
+        var folder = new LogFolder("003b", 7);
+
+        assertThat(List.of(folder.log(), folder.snapshot(1), folder.marker(1), folder.uploads(2)))
+                .allMatch(key -> ShardStriping.INSTANCE.stripeOf(key, 1) == 7)
+                .noneMatch(ShardStriping.INSTANCE::spansGroups);
+    }
 }

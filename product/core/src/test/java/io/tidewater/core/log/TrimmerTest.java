@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
@@ -35,7 +37,7 @@ class TrimmerTest {
         String kept = Keys.log(SHARD, 900_100);
         List.of(stray, Keys.snapshot(SHARD, 900_000), Keys.log(SHARD, 900_000), Keys.log(SHARD, 900_099), kept)
                 .forEach(key -> bucket.put(key, new byte[0]));
-        Snapshot snapshot = Snapshot.marker(new InheritedPacks(SHARD, 900_099, List.of(), List.of()));
+        Snapshot snapshot = Snapshot.marker(new InheritedPacks(SHARD, 900_099, List.of(), Chain.UNLINKED, List.of()));
 
         try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
             var store = new RetryingStore(slowFromTheStart(), loop);
@@ -73,7 +75,8 @@ class TrimmerTest {
         return (Bucket) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Bucket.class},
-                (_, method, arguments) -> method.getName().equals("list") && arguments[1].equals(Keys.log(SHARD, 0))
+                (_, method, arguments) -> method.getName().equals("list")
+                                && arguments[1].equals(LogFolder.firstOf(SHARD).logAfter(0))
                         ? pastTheDeleteMarkers.thenCompose(_ -> bucket.list(Keys.logOf(SHARD), ""))
                         : method.invoke(bucket, arguments));
     }

@@ -4,7 +4,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.backup.LogEnd;
@@ -76,19 +75,19 @@ public final class ShardReader {
             if (salvaged != null) {
                 return Futures.completed(salvaged);
             }
-            return outlastTrims(List.of())
+            return outlastTrims(0)
                     .thenApply(result -> List.of(requireWhole(result.state())))
                     .exceptionallyCompose(this::salvage);
         }
 
         /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this does not. */
-        private CompletableFuture<Replay.Result<Manifest>> outlastTrims(List<String> snapshotsBefore) {
+        private CompletableFuture<Replay.Result<Manifest>> outlastTrims(long snapshotBefore) {
             return readToEnd()
                     .exceptionallyCompose(
                             failure -> !TidewaterException.from(failure).code().retryable()
                                     ? Futures.failed(failure)
-                                    : store.list(Keys.snapshotsOf(shard))
-                                            .thenCompose(now -> now.equals(snapshotsBefore)
+                                    : replay.newestSnapshot(shard)
+                                            .thenCompose(now -> now == snapshotBefore
                                                     ? Futures.failed(failure)
                                                     : outlastTrims(now)));
         }
@@ -98,11 +97,8 @@ public final class ShardReader {
             return (last == null ? replay.load(shard) : replay.resume(shard, Futures.completed(last)))
                     .thenCompose(result -> {
                         last = result;
-                        return store.list(
-                                        Keys.snapshotsOf(shard),
-                                        Keys.snapshot(shard, result.state().position()),
-                                        1)
-                                .thenCompose(newer -> newer.isEmpty() ? Futures.completed(result) : readToEnd());
+                        return replay.isOutrun(result.state())
+                                .thenCompose(outrun -> outrun ? readToEnd() : Futures.completed(result));
                     });
         }
 

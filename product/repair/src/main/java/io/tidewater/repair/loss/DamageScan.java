@@ -4,6 +4,8 @@ import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
@@ -15,12 +17,13 @@ import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -71,7 +74,7 @@ final class DamageScan {
     /** The snapshots that count as lost although something has their key. */
     List<String> damagedSnapshots() {
         return Stream.concat(unclosed.stream(), unsplit.stream())
-                .flatMap(left -> left.damaged().stream().filter(key -> key.startsWith(Keys.snapshotsOf(left.shard()))))
+                .flatMap(left -> left.damaged().stream().filter(key -> !Keys.isInALog(key)))
                 .toList();
     }
 
@@ -100,10 +103,10 @@ final class DamageScan {
         }
         if (!manifest.isSplit()) {
             long end = Math.max(
-                    manifest.position(),
+                    left.reached(),
                     left.beyond().isEmpty() ? 0 : left.beyond().getLast().position());
             end = left.damaged().stream().mapToLong(Keys::numberIn).reduce(end, Math::max);
-            closings.add(Snapshot.marker(new InheritedPacks(shard, end, left.fences(), List.of())));
+            closings.add(Snapshot.marker(new InheritedPacks(shard, end, left.ownFences(), left.chain(), List.of())));
             unclosed.add(left);
         }
         Snapshot last = manifest.snapshot();
@@ -128,37 +131,52 @@ final class DamageScan {
 
     private DamagedLog read(ShardId shard, Start start, long witnessed) {
         while (true) {
-            List<String> snapshots = await(store.list(Keys.snapshotsOf(shard)));
-            Optional<DamagedLog> left = readFrom(snapshots, start, witnessed);
+            List<String> snapshots = listEverywhere(shard, LogFolder::snapshots);
+            long marked = snapshots.stream()
+                    .filter(LogFolder::isMarker)
+                    .mapToLong(Keys::numberIn)
+                    .max()
+                    .orElse(0);
+            Optional<DamagedLog> left = readFrom(
+                    snapshots.stream().filter(key -> !LogFolder.isMarker(key)).toList(), start, witnessed, marked);
             // A running owner's trim looks like a hole, but comes only after a newer snapshot.
-            if (left.isPresent() && await(store.list(Keys.snapshotsOf(shard))).equals(snapshots)) {
+            if (left.isPresent() && listEverywhere(shard, LogFolder::snapshots).equals(snapshots)) {
                 return left.get();
             }
         }
     }
 
+    /** In order of position. */
+    private List<String> listEverywhere(ShardId shard, Function<LogFolder, String> prefix) {
+        return LogFolder.firstOf(shard).inEach(store.buckets()).stream()
+                .flatMap(folder -> await(store.list(prefix.apply(folder))).stream())
+                .sorted(Comparator.comparingLong(Keys::numberIn))
+                .toList();
+    }
+
     /** Begins at the newest snapshot that is not damaged. Gives nothing if one has been deleted meanwhile. */
-    private Optional<DamagedLog> readFrom(List<String> snapshots, Start start, long witnessed) {
+    private Optional<DamagedLog> readFrom(List<String> snapshots, Start start, long witnessed, long marked) {
         if (snapshots.isEmpty()) {
-            return Optional.of(follow(start, witnessed));
+            return Optional.of(follow(start, witnessed, marked));
         }
         String newest = snapshots.getLast();
         return await(store.find(newest))
                 .flatMap(bytes -> Envelope.isDamaged(bytes)
-                        ? readFrom(snapshots.subList(0, snapshots.size() - 1), start, witnessed)
+                        ? readFrom(snapshots.subList(0, snapshots.size() - 1), start, witnessed, marked)
                                 .map(left -> left.withoutSnapshot(newest))
-                        : Optional.of(follow(new Start(Snapshot.decode(newest, bytes), true), witnessed)));
+                        : Optional.of(follow(new Start(Snapshot.decode(newest, bytes), true), witnessed, marked)));
     }
 
-    private DamagedLog follow(Start start, long witnessed) {
+    /** @param marked the highest position that a marker names */
+    private DamagedLog follow(Start start, long witnessed, long marked) {
         var manifest = new Manifest(start.state());
         ShardId shard = manifest.shard();
-        var stored = new TreeSet<Long>();
-        await(store.list(Keys.logOf(shard))).forEach(key -> stored.add(Keys.numberIn(key)));
+        List<String> stored = listEverywhere(shard, LogFolder::log);
         var beyond = new ArrayList<LogObject>();
-        var damaged = new ConcurrentSkipListSet<Long>();
-        stored.tailSet(manifest.position(), false).stream()
-                .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, position -> fetch(shard, position, damaged)))
+        var damaged = new ConcurrentSkipListSet<String>();
+        stored.stream()
+                .filter(key -> Keys.numberIn(key) > start.state().position())
+                .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, key -> fetch(key, damaged)))
                 .flatMap(Optional::stream)
                 .forEachOrdered(object -> {
                     if (start.whole() && manifest.isContinuedBy(object) && !Bars.isBar(object)) {
@@ -167,32 +185,42 @@ final class DamageScan {
                         beyond.add(object);
                     }
                 });
+        // Fails if the log goes on in a bucket whose record is lost, where nothing has been listed.
+        store.locationOf(manifest.folder().log());
+        beyond.forEach(object -> store.locationOf(object.placeAfter().keyIn(shard.name())));
 
         long lastEpoch = Math.max(manifest.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
         boolean lacksEnd = !start.whole() || manifest.lacksRows() || lastEpoch > manifest.epoch();
         long reached = Math.max(witnessed, manifest.position() + (lacksEnd ? 1 : 0));
-        reached = Math.max(reached, damaged.isEmpty() ? 0 : damaged.last());
-        var fences = new TreeSet<>(manifest.snapshot().fences());
-        fences.retainAll(stored);
-        fences.addAll(damaged);
+        reached = damaged.stream().mapToLong(Keys::numberIn).reduce(reached, Math::max);
+        // Once there is a bar, that shows as much, and the markers may be those of a repair that was cut short.
+        reached = Math.max(reached, beyond.stream().anyMatch(Bars::isBar) ? 0 : marked);
+        Set<String> present = Set.copyOf(stored);
+        var fences = new ArrayList<>(manifest.chain().kept(manifest.fences()));
+        fences.removeIf(place -> !present.contains(place.keyIn(shard.name())));
+        damaged.forEach(key -> fences.add(LogPlace.of(key)));
         for (LogObject object : beyond) {
-            reached = Math.max(reached, object.position() - (Bars.isBar(object) ? 1 : 0));
+            reached = Math.max(reached, Math.min(object.vouchesFor(), DamagedLog.extentOf(object, manifest)));
             lastEpoch = Math.max(lastEpoch, object.epoch());
             if (object.records().stream().anyMatch(LogRecord.Fence.class::isInstance)) {
-                fences.add(object.position());
+                fences.add(object.place());
             }
         }
-        List<String> damagedKeys =
-                damaged.stream().map(position -> Keys.log(shard, position)).toList();
-        return new DamagedLog(manifest, reached, beyond, damagedKeys, List.copyOf(fences), lastEpoch);
+        if (reached > manifest.position()) {
+            // Beyond a true hole, even a write that was sent early may have counted.
+            reached = beyond.stream()
+                    .mapToLong(object -> DamagedLog.extentOf(object, manifest))
+                    .reduce(reached, Math::max);
+        }
+        return new DamagedLog(manifest, reached, marked, beyond, List.copyOf(damaged), fences, lastEpoch);
     }
 
-    private Optional<LogObject> fetch(ShardId shard, long position, Set<Long> damaged) {
-        Optional<byte[]> found = await(store.find(Keys.log(shard, position)));
+    private Optional<LogObject> fetch(String key, Set<String> damaged) {
+        Optional<byte[]> found = await(store.find(key));
         if (found.filter(Envelope::isDamaged).isPresent()) {
-            damaged.add(position);
+            damaged.add(key);
             return Optional.empty();
         }
-        return found.map(bytes -> LogObject.decode(shard, position, bytes));
+        return found.map(bytes -> LogObject.decode(key, bytes));
     }
 }

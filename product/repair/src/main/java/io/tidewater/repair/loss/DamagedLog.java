@@ -3,17 +3,18 @@ package io.tidewater.repair.loss;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -21,17 +22,19 @@ import java.util.stream.Stream;
  *
  * @param manifest its last whole state
  * @param reached how far its log is known to have come
- * @param beyond the stored objects that no replay gets to, in order
+ * @param marked the highest position that a marker names
+ * @param beyond the stored objects that no replay gets to, in order of position, from every segment
  * @param damaged the keys of the log objects and snapshots after its last whole state that are stored, but no longer as they were written
- * @param fences the positions of all its claims that are still stored
+ * @param fences all its links and claims that are still stored
  * @param lastEpoch the highest that anything stored shows
  */
 record DamagedLog(
         Manifest manifest,
         long reached,
+        long marked,
         List<LogObject> beyond,
         List<String> damaged,
-        List<Long> fences,
+        List<LogPlace> fences,
         long lastEpoch) {
     private static final LogRecord.Claim STAND_IN = new LogRecord.Claim("accept-loss", "stand-in");
 
@@ -51,6 +54,7 @@ record DamagedLog(
         return new DamagedLog(
                 manifest,
                 Math.max(reached, position),
+                marked,
                 beyond,
                 Stream.concat(damaged.stream(), Stream.of(key)).toList(),
                 fences,
@@ -67,53 +71,91 @@ record DamagedLog(
      */
     LogObject bar(long nowMillis) {
         return new LogObject(
-                shard().name(), reached + 1, lastEpoch + Reconciler.LEAP, nowMillis, List.of(Bars.AFTER_A_LOSS));
+                shard().name(),
+                manifest.chain().placeOf(reached + 1),
+                lastEpoch + Reconciler.LEAP,
+                nowMillis,
+                List.of(Bars.AFTER_A_LOSS));
     }
 
     /** Rule R3: a deposed owner could write where a fence has gone. No replay follows an epoch of 0. */
     List<LogObject> standIns() {
-        return manifest.fences().stream()
-                .filter(position -> !fences.contains(position))
-                .map(position -> standIn(shard(), position))
+        return manifest.chain().kept(manifest.fences()).stream()
+                .filter(place -> !fences.contains(place))
+                .map(this::standIn)
                 .toList();
     }
 
     /**
-     * A stand-in for the first position of each gap below the bar. An owner that stopped just before one finds its own last
-     * objects whole, and would take the position and acknowledge. It may never have met a lost claim there, or be the last
-     * owner of a log that only seemed short.
+     * A stand-in for the first position of each gap below the bar, and for the end of each segment that the loss has cut off. An
+     * owner that stopped just before one finds its own last objects whole, and would take the position and acknowledge. It may
+     * never have met a lost link there, or be the last owner of a log that only seemed short.
      */
     List<LogObject> plugs() {
-        var taken = new TreeSet<>(List.of(manifest.position()));
-        beyond.forEach(object -> taken.add(object.position()));
-        damagedLog().forEach(key -> taken.add(Keys.numberIn(key)));
-        Set<Long> ours = beyond.stream()
-                .filter(object -> Bars.isBar(object) || object.records().contains(STAND_IN))
-                .map(LogObject::position)
-                .collect(Collectors.toSet());
-        return taken.stream()
-                .filter(position -> position < reached && !ours.contains(position) && !taken.contains(position + 1))
-                .map(position -> standIn(shard(), position + 1))
+        if (!isShort()) {
+            return List.of();
+        }
+        var open = new LinkedHashSet<>(List.of(manifest.chain().placeOf(manifest.position() + 1)));
+        beyond.stream()
+                .filter(object -> !Bars.isBar(object) && !object.records().contains(STAND_IN))
+                .forEach(object -> open.add(object.placeAfter()));
+        damagedLog().forEach(place -> open.add(place.next()));
+        beyond.forEach(object -> open.remove(object.place()));
+        damagedLog().forEach(open::remove);
+        open.remove(manifest.chain().placeOf(reached + 1));
+        return open.stream().map(this::standIn).toList();
+    }
+
+    /** What replaces each damaged log object, which may have been a link. */
+    List<LogObject> replacements() {
+        return damagedLog().map(this::standIn).toList();
+    }
+
+    private Stream<LogPlace> damagedLog() {
+        return damaged.stream().filter(Keys::isInALog).map(LogPlace::of);
+    }
+
+    private LogObject standIn(LogPlace place) {
+        return new LogObject(shard().name(), place, 0, 0, List.of(STAND_IN));
+    }
+
+    /** The last position that an owner may have counted, as far as this object beyond the manifest tells. */
+    static long extentOf(LogObject object, Manifest manifest) {
+        boolean endsItsSegment = Bars.isBar(object)
+                || (object.records().contains(STAND_IN)
+                        && !object.place().segment().equals(manifest.chain().last()));
+        return object.position() - (endsItsSegment ? 1 : 0);
+    }
+
+    /** The positions of the fences that lie on its chain. */
+    List<Long> ownFences() {
+        return fences.stream()
+                .filter(this::isOnChain)
+                .map(LogPlace::position)
+                .distinct()
+                .sorted()
                 .toList();
     }
 
-    /** What replaces each damaged log object, which may have been a claim. */
-    List<LogObject> replacements() {
-        return damagedLog().map(key -> standIn(shard(), Keys.numberIn(key))).toList();
+    /** Its chain, with all the other fences as stops. */
+    Chain chain() {
+        return new Chain(
+                manifest.chain().starts(),
+                fences.stream().filter(place -> !isOnChain(place)).distinct().toList());
     }
 
-    private Stream<String> damagedLog() {
-        return damaged.stream().filter(key -> key.startsWith(Keys.logOf(shard())));
-    }
-
-    private static LogObject standIn(ShardId shard, long position) {
-        return new LogObject(shard.name(), position, 0, 0, List.of(STAND_IN));
+    private boolean isOnChain(LogPlace place) {
+        return manifest.chain().placeOf(place.position()).equals(place);
     }
 
     boolean isBarred() {
-        return !beyond.isEmpty()
-                && Bars.isBar(beyond.getLast())
-                && beyond.getLast().position() > reached;
+        return storedBar().isPresent();
+    }
+
+    Optional<LogObject> storedBar() {
+        return beyond.stream()
+                .filter(object -> Bars.isBar(object) && object.position() > reached && isOnChain(object.place()))
+                .findFirst();
     }
 
     /** The tables that the objects beyond the hole speak of. */

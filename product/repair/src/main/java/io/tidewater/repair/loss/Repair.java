@@ -9,7 +9,11 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.LogPlace;
+import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogObject;
@@ -24,6 +28,7 @@ import io.tidewater.core.shard.state.ReferencedObjects;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.ObjectStore;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,7 +131,7 @@ public final class Repair {
                 losses,
                 remains.closings().stream().map(last -> last.shard().name()).toList(),
                 unfinished(shards),
-                remains.standIns().stream().map(this::keyOf).toList(),
+                remains.standIns().stream().map(LogObject::key).toList(),
                 tables,
                 vanished,
                 mending.holed(),
@@ -155,7 +160,7 @@ public final class Repair {
         }
         // They have been copied aside, and snapshots cover their positions.
         await(store.delete(remains.damagedSnapshots()));
-        remains.replacements().forEach(claim -> await(store.upload(keyOf(claim), claim.encode())));
+        remains.replacements().forEach(claim -> await(store.upload(claim.key(), claim.encode())));
     }
 
     /** Two runs at once can each store some of the states, and so leave shards that refuse each other's calls. */
@@ -168,10 +173,6 @@ public final class Repair {
                 .filter(left -> left.isBarred() || left.manifest().incarnation() != newest)
                 .map(left -> left.shard().name())
                 .toList();
-    }
-
-    private String keyOf(LogObject object) {
-        return Keys.log(ShardId.parse(object.shard(), roots.size()), object.position());
     }
 
     private DamageScan read() {
@@ -204,7 +205,7 @@ public final class Repair {
             for (DamagedLog left : open) {
                 // An owner that takes a gap first has changed what is left, and the next reading starts from there.
                 if (left.plugs().stream().allMatch(this::store) && !left.isBarred()) {
-                    bar(left.shard(), left.bar(nowMillis));
+                    bar(left.bar(nowMillis));
                 }
             }
         }
@@ -212,16 +213,15 @@ public final class Repair {
 
     /** Gives whether the position was free. */
     private boolean store(LogObject claim) {
-        return await(store.create(keyOf(claim), claim.encode())).isEmpty();
+        return await(store.create(claim.key(), claim.encode())).isEmpty();
     }
 
     /** A running owner may take the position first, and then the next one is tried. */
-    private void bar(ShardId shard, LogObject bar) {
-        for (long position = bar.position(); ; position++) {
-            long at = position;
-            var object = new LogObject(bar.shard(), at, bar.epoch(), nowMillis, bar.records());
-            boolean overtaken = await(store.create(Keys.log(shard, at), object.encode()))
-                    .map(rival -> LogObject.decode(shard, at, rival))
+    private void bar(LogObject bar) {
+        for (LogPlace place = bar.place(); ; place = place.next()) {
+            var object = new LogObject(bar.shard(), place, bar.epoch(), nowMillis, bar.records());
+            boolean overtaken = await(store.create(object.key(), object.encode()))
+                    .map(rival -> LogObject.decode(object.key(), rival))
                     .filter(rival -> rival.records().stream().noneMatch(LogRecord.Fence.class::isInstance))
                     .isPresent();
             if (!overtaken) {
@@ -238,7 +238,12 @@ public final class Repair {
         // The shards that lost go last, so that a later run still finds the reason to mend the others.
         List<Snapshot> states = shards.stream()
                 .sorted(Comparator.comparing(DamagedLog::isShort))
-                .map(left -> mending.stateOf(left.manifest(), left.reached() + 1, left.lastEpoch(), left.fences()))
+                .map(left -> mending.stateOf(
+                        left.manifest(),
+                        Math.max(left.reached() + 1, left.marked()),
+                        left.lastEpoch(),
+                        left.ownFences(),
+                        left.chain()))
                 .toList();
         List<String> trash =
                 review.unsafe(shards.stream().filter(DamagedLog::isShort).toList());
@@ -261,14 +266,24 @@ public final class Repair {
      * log. No node can once the new state is stored, so whatever has is stopped here.
      */
     private void barAgain(DamagedLog left) {
-        LogObject first = left.beyond().getLast();
-        await(store.list(Keys.logOf(left.shard()), keyOf(first), Integer.MAX_VALUE)).stream()
-                .map(Keys::numberIn)
-                .filter(position -> position < first.position() + Reconciler.LEAP)
-                .max(Comparator.naturalOrder())
-                .ifPresent(last -> bar(
-                        left.shard(),
-                        new LogObject(first.shard(), last + 1, first.epoch(), nowMillis, first.records())));
+        LogObject first = left.storedBar().orElseThrow();
+        var ends = new LinkedHashMap<Segment, String>();
+        foldersOf(left.shard())
+                .flatMap(folder ->
+                        await(store.list(folder.log(), folder.logAfter(first.position()), Integer.MAX_VALUE)).stream())
+                .filter(key -> Keys.numberIn(key) < first.position() + Reconciler.LEAP)
+                .forEach(key -> ends.put(LogPlace.of(key).segment(), key));
+        for (String key : ends.values()) {
+            LogPlace next = await(store.find(key))
+                    .filter(bytes -> !Envelope.isDamaged(bytes))
+                    .map(bytes -> LogObject.decode(key, bytes).placeAfter())
+                    .orElseGet(() -> LogPlace.of(key).next());
+            bar(new LogObject(first.shard(), next, first.epoch(), nowMillis, first.records()));
+        }
+    }
+
+    private Stream<LogFolder> foldersOf(ShardId shard) {
+        return LogFolder.firstOf(shard).inEach(store.buckets()).stream();
     }
 
     private void requireNoMoreThan(Plan plan, List<DamagedLog> shards) {
@@ -331,7 +346,8 @@ public final class Repair {
 
     /** The next owner trims all of it. */
     private Stream<String> historyOf(ShardId shard) {
-        return Stream.of(Keys.snapshotsOf(shard), Keys.logOf(shard))
+        return foldersOf(shard)
+                .flatMap(folder -> Stream.of(folder.snapshots(), folder.log()))
                 .flatMap(under -> await(store.list(under)).stream());
     }
 
@@ -345,7 +361,11 @@ public final class Repair {
                 .forEach(_ -> {});
     }
 
+    /** A former owner or claimant may be in any bucket, and looks only there. The markers go first, since a rerun ends with the snapshot. */
     private void save(Snapshot snapshot) {
+        foldersOf(snapshot.shard())
+                .filter(folder -> !folder.equals(snapshot.folder()))
+                .forEach(folder -> await(store.upload(folder.marker(snapshot.position()), new byte[0])));
         if (await(store.create(snapshot.key(), snapshot.encode())).isPresent()) {
             throw changed("another run has stored " + snapshot.key());
         }

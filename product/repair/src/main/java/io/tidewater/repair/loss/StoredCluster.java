@@ -8,7 +8,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ClusterFile;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.TabletRef;
@@ -96,7 +95,7 @@ public final class StoredCluster {
         if (manifest.position() < reached) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
-                    "the log in " + Keys.logOf(manifest.shard()) + " ends at position " + manifest.position()
+                    "the log in " + manifest.folder().log() + " ends at position " + manifest.position()
                             + ", but had reached " + reached + ". " + Takeover.AFTER_A_LOSS);
         }
         return manifest;

@@ -3,6 +3,7 @@ package io.tidewater.repair.restore;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedMerge;
@@ -114,6 +115,7 @@ final class FirstStates {
                 null,
                 null,
                 List.of(),
+                Chain.UNLINKED,
                 List.of(),
                 List.of(),
                 List.of(),

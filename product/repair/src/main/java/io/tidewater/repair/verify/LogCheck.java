@@ -6,6 +6,7 @@ import io.tidewater.core.control.Trials;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.SavedStatus;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TrashFate;
@@ -32,10 +33,10 @@ import java.util.regex.Pattern;
 final class LogCheck {
     private static final int OBJECTS_AT_ONCE = 32;
     private static final int SHARDS_AT_ONCE = 8;
-    private static final Pattern SHARD_KEY = Pattern.compile(Keys.SHARDS + "([^/]+)/(log|snapshots)/[0-9]+");
+    private static final Pattern SHARD_KEY =
+            Pattern.compile(Keys.SHARDS + "([^/]+)/(?:in-[0-9]+/)?(log|snapshots)/[0-9]+(?:-\\w+)?");
 
     private final ObjectStore store;
-    private final int roots;
     private final Inventory inventory;
     private final Faults faults;
     private final Replay<Manifest> replay;
@@ -45,7 +46,6 @@ final class LogCheck {
 
     LogCheck(ObjectStore store, int roots, Inventory inventory, Faults faults) {
         this.store = store;
-        this.roots = roots;
         this.inventory = inventory;
         this.faults = faults;
         this.witness = new HighWaterMarks(store);
@@ -95,13 +95,15 @@ final class LogCheck {
         } else if (!name.matches()) {
             faults.add("object %s is not one that Tidewater writes", key);
         } else if (name.group(2).equals("snapshots")) {
-            Snapshot.decode(key, fetch(key));
+            if (!LogFolder.isMarker(key)) {
+                Snapshot.decode(key, fetch(key));
+            }
         } else if (Keys.isLogTrial(key)) {
             if (!await(store.find(key)).map(Trials::isTrial).orElse(true)) {
                 faults.add("object %s is not one that Tidewater writes: only zeros go to position 0", key);
             }
         } else {
-            LogObject.decode(ShardId.parse(name.group(1), roots), Keys.numberIn(key), fetch(key));
+            LogObject.decode(key, fetch(key));
         }
     }
 
@@ -114,7 +116,8 @@ final class LogCheck {
             return;
         }
         Snapshot state = manifest.snapshot();
-        faults.checkEach(state.fences(), OBJECTS_AT_ONCE, position -> checkFence(shard, position));
+        faults.checkEach(
+                state.chain().kept(state.fences()), OBJECTS_AT_ONCE, place -> checkFence(place.keyIn(shard.name())));
         if (manifest.isSplit()) {
             checkChildren(shard, state.canBequeath());
         } else {
@@ -144,10 +147,9 @@ final class LogCheck {
     }
 
     /** Rule R3. Without its claim, a deposed owner could write at that position and believe that it succeeded. */
-    private void checkFence(ShardId shard, long position) {
-        String key = Keys.log(shard, position);
+    private void checkFence(String key) {
         boolean fences = await(store.find(key))
-                .map(bytes -> LogObject.decode(shard, position, bytes).records())
+                .map(bytes -> LogObject.decode(key, bytes).records())
                 .filter(records -> records.size() == 1 && records.getFirst() instanceof LogRecord.Fence)
                 .isPresent();
         if (!fences) {

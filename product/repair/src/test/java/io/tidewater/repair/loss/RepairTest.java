@@ -170,8 +170,7 @@ class RepairTest {
 
         assertThatThrownBy(() -> stored(AWAY)).hasMessageContaining("accept-loss");
         // An earlier release knows nothing of bars, and stops only at an object that does not follow on.
-        assertThat(away.isContinuedBy(LogObject.decode(
-                        away.shard(), away.position() + 1, bucket.objects().get(bar))))
+        assertThat(away.isContinuedBy(LogObject.decode(bar, bucket.objects().get(bar))))
                 .isFalse();
     }
 
@@ -548,9 +547,7 @@ class RepairTest {
         assertThat(rowsAway()).isEqualTo(1);
         assertThat(Envelope.isDamaged(bucket.objects().get(Repair.GIVEN_UP + NOW + "/" + last)))
                 .isTrue();
-        assertThat(LogObject.decode(
-                                away.shard(), away.position(), bucket.objects().get(last))
-                        .records())
+        assertThat(LogObject.decode(last, bucket.objects().get(last)).records())
                 .containsExactly(new LogRecord.Claim("accept-loss", "stand-in"));
     }
 

@@ -179,7 +179,14 @@ class FrozenOwnerTest {
                         && logObjectIn(write.request()).epoch() == before.epoch())
                 .collect(partitioningBy(write -> logObjectIn(write.request()).position() >= claim));
         Size.report("the woken owner tried %d log writes", byStaleness.get(true).size());
-        assertThat(byStaleness.get(true)).isNotEmpty().noneMatch(Write::succeeded);
+        // A write that was in flight beyond the successor's link may be stored, but is no part of the log.
+        Manifest after = manifest();
+        assertThat(byStaleness.get(true))
+                .filteredOn(write -> write.request()
+                        .path()
+                        .endsWith(after.keyAt(logObjectIn(write.request()).position())))
+                .isNotEmpty()
+                .noneMatch(Write::succeeded);
         assertOnlyRepeats(byStaleness.get(false), writesBeforeWaking);
         assertThat(manifest().named(TABLE, 0).home().published()).isEqualTo(published);
         feed.assertEachRowAppearsOnce();
@@ -211,7 +218,7 @@ class FrozenOwnerTest {
         long claim = manifest().snapshot().fences().getLast();
         until(
                 "the log is trimmed",
-                () -> await(rig.store().find(Keys.log(old.shard(), claim + 1))).isEmpty());
+                () -> await(rig.store().find(manifest().keyAt(claim + 1))).isEmpty());
     }
 
     private Manifest manifest() {

@@ -87,7 +87,8 @@ class FixtureContentsTest {
         ShardId shard = ShardId.root(0, 1);
         var manifest = new Manifest(Snapshot.empty(shard));
 
-        manifest.apply(LogObject.decode(shard, 1, Files.readAllBytes(LATEST.resolveSibling("records/reinstall"))));
+        manifest.apply(
+                LogObject.decode(Keys.log(shard, 1), Files.readAllBytes(LATEST.resolveSibling("records/reinstall"))));
 
         assertThat(manifest.hasTombstone("id")).isTrue();
         assertThat(manifest.tablets()).singleElement().hasToString("web.clicks tablet 1");

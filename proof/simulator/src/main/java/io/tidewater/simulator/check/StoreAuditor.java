@@ -57,14 +57,15 @@ final class StoreAuditor implements SimulatedStore.Observer {
             throw Promise.AcknowledgedRowsAppearOnce.broken(
                     request.key() + " holds more than a trial, and is never read");
         }
-        history.shardOf(request.key())
-                .ifPresent(shard -> history.landed(shard, request)
-                        .ifPresentOrElse(this::audit, () -> history.checkRecoverable(shard)));
+        history.shardOf(request.key()).ifPresent(shard -> history.landed(shard, request, this::audit));
     }
 
     @Override
     public void deleted(Host sender, String key) {
-        history.shardOf(key).ifPresent(history::checkRecoverable);
+        history.shardOf(key).ifPresent(shard -> {
+            history.checkRecoverable(shard);
+            history.checkMarked(shard, key);
+        });
         keysInUse.forEach((table, keys) -> {
             if (keys.contains(key)) {
                 throw Promise.AcknowledgedRowsAppearOnce.broken(sender + " deleted " + key + ", a part of " + table);

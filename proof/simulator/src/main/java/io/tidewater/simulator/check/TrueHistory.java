@@ -4,6 +4,8 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.UploadKey;
@@ -17,6 +19,7 @@ import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +27,11 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every shard as it really is. Its history is the first object to land at each position, whatever any node believes and
+ * Every shard as it really is. Its history is the first object to land at each position of its chain, whatever any node believes and
  * whatever has been trimmed since.
  */
 public final class TrueHistory {
@@ -45,7 +49,10 @@ public final class TrueHistory {
     private static final class Chronicle {
         final Manifest manifest;
         final long origin;
-        final Map<Long, byte[]> log = new HashMap<>();
+
+        /** By key, the first write to land, which is a stray unless the chain comes to it. */
+        final Map<String, StoreRequest> log = new HashMap<>();
+
         final Map<Long, Snapshot> states = new HashMap<>();
         final Map<Long, Long> steps = new HashMap<>();
         final Map<Host, Long> lastWriteStep = new HashMap<>();
@@ -81,9 +88,8 @@ public final class TrueHistory {
     /** The records that a request would put in a log. Any other request has none. */
     public List<LogRecord> recordsIn(StoreRequest request) {
         return shardOf(request.key())
-                .filter(shard -> request.puts() && request.key().startsWith(Keys.logOf(shard)))
-                .map(shard -> LogObject.decode(shard, Keys.numberIn(request.key()), request.bytes())
-                        .records())
+                .filter(_ -> request.puts() && Keys.isInALog(request.key()))
+                .map(_ -> LogObject.decode(request.key(), request.bytes()).records())
                 .orElse(List.of());
     }
 
@@ -113,7 +119,7 @@ public final class TrueHistory {
     void carryOnFromSnapshots() {
         chronicles.keySet().forEach(shard -> repairedEpochs.put(shard, Long.MAX_VALUE));
         for (ShardId shard : map.shards()) {
-            String key = Keys.snapshot(shard, newestSnapshotOf(shard).orElseThrow());
+            String key = newestSnapshotKey(shard).orElseThrow();
             var next = new Chronicle(Snapshot.decode(key, Objects.requireNonNull(objects.get(key))));
             next.repaired = true;
             next.lastWriteStep.putAll(chronicleOf(shard).lastWriteStep);
@@ -148,29 +154,60 @@ public final class TrueHistory {
                         && chronicle.lastWriteStep.getOrDefault(node, -1L) >= step);
     }
 
-    Optional<Extension> landed(ShardId shard, StoreRequest request) {
+    /** Gives each object that this adds to the history to {@code audit}. One that fills a hole may add several. */
+    void landed(ShardId shard, StoreRequest request, Consumer<Extension> audit) {
         Chronicle chronicle = chronicleOf(shard);
-        long position = Keys.numberIn(request.key());
-        if (chronicle.repaired && position <= chronicle.origin) {
+        Manifest manifest = chronicle.manifest;
+        String key = request.key();
+        long before = manifest.position();
+        if (chronicle.repaired && Keys.numberIn(key) <= chronicle.origin) {
             world.coverage().count("a write from before an accepted loss landed after it");
-            return Optional.empty();
-        }
-        if (!request.key().startsWith(Keys.logOf(shard))) {
+        } else if (LogFolder.isMarker(key)) {
+            if (startOf(shard) < Keys.numberIn(key)) {
+                throw Promise.AcknowledgedRowsAppearOnce.broken(request + " stands for a snapshot that is not stored");
+            }
+        } else if (!Keys.isInALog(key)) {
             checkSnapshot(chronicle, request);
-            return Optional.empty();
+        } else {
+            checkLogObject(chronicle, request);
+            while (!manifest.isSplit()
+                    && chronicle.log.get(manifest.keyAt(manifest.position() + 1)) instanceof StoreRequest next) {
+                audit.accept(extend(chronicle, LogObject.decode(next.key(), next.bytes()), next));
+            }
         }
-        LogObject object = LogObject.decode(shard, position, request.bytes());
-        if (position > chronicle.manifest.position()) {
-            return Optional.of(extend(chronicle, object, request));
+        if (manifest.position() == before) {
+            checkRecoverable(shard);
         }
-        if (Arrays.equals(chronicle.log.get(position), request.bytes())) {
+    }
+
+    private void checkLogObject(Chronicle chronicle, StoreRequest request) {
+        Manifest manifest = chronicle.manifest;
+        LogObject object = LogObject.decode(request.key(), request.bytes());
+        long counted = object.countedWhenSent();
+        if (counted > manifest.position()
+                || !manifest.chain()
+                        .placeOf(counted + 1)
+                        .segment()
+                        .equals(object.place().segment())) {
+            throw Promise.LostClaimCommitsNothing.broken(request + " builds on what is not in the history");
+        }
+        if (object.counted() != null) {
+            world.coverage().count("a write was sent early");
+        }
+        StoreRequest first = chronicle.log.putIfAbsent(request.key(), request);
+        if (!request.key().equals(manifest.keyAt(object.position()))) {
+            world.coverage().count("a stray landed beyond a link");
+        } else if (first == null) {
+            if (object.position() > manifest.position() + 1) {
+                world.coverage().count("a write landed beyond a hole");
+            }
+        } else if (Arrays.equals(first.bytes(), request.bytes())) {
             world.coverage().count("a repeated write landed in a trimmed hole");
         } else if (object.holdsClaim()) {
             world.coverage().count("a claim landed in a trimmed hole");
         } else {
             throw Promise.LostClaimCommitsNothing.broken(request + " was stored where the history has another object");
         }
-        return Optional.empty();
     }
 
     private Extension extend(Chronicle chronicle, LogObject object, StoreRequest request) {
@@ -179,7 +216,10 @@ public final class TrueHistory {
             throw Promise.AcknowledgedRowsAppearOnce.broken(request + ", of epoch " + object.epoch()
                     + ", cannot follow position " + manifest.position() + ", of epoch " + manifest.epoch());
         }
-        if (object.holdsClaim()) {
+        if (manifest.isMovedBy(object)) {
+            world.coverage().count("a log moved to another bucket");
+        }
+        if (object.holdsClaim() && !manifest.isMovedBy(object)) {
             chronicle.writer = null;
         } else {
             LogRecord.Claim claim = manifest.claim();
@@ -194,7 +234,6 @@ public final class TrueHistory {
         List<Outcome> outcomes = manifest.apply(object);
         world.note(() -> "  epoch " + object.epoch() + " " + object.records());
         Snapshot state = manifest.snapshot();
-        chronicle.log.put(object.position(), request.bytes());
         chronicle.steps.put(object.position(), world.steps());
         chronicle.states.put(object.position(), state);
         if (manifest.isSplit()) {
@@ -209,7 +248,7 @@ public final class TrueHistory {
     /** This also shows that a node which began from a snapshot reaches the same state as a replay of the whole log. */
     private void checkSnapshot(Chronicle chronicle, StoreRequest request) {
         long position = Keys.numberIn(request.key());
-        if (isMarker(chronicle, position)) {
+        if (isClosing(chronicle, position)) {
             return;
         }
         Snapshot state = chronicle.states.get(position);
@@ -231,7 +270,7 @@ public final class TrueHistory {
         }
     }
 
-    private static boolean isMarker(Chronicle chronicle, long snapshotPosition) {
+    private static boolean isClosing(Chronicle chronicle, long snapshotPosition) {
         return chronicle.manifest.isSplit() && snapshotPosition > chronicle.manifest.position();
     }
 
@@ -250,20 +289,46 @@ public final class TrueHistory {
             shard.parent(map.roots()).ifPresent(this::checkReplayOf);
             return chronicle.origin;
         });
-        if (isMarker(chronicle, from)) {
+        if (isClosing(chronicle, from)) {
             throw Promise.AcknowledgedRowsAppearOnce.broken("a child still needs the last state of shard " + shard);
         }
         for (long position = from + 1; position <= chronicle.manifest.position(); position++) {
-            if (!Arrays.equals(objects.get(Keys.log(shard, position)), chronicle.log.get(position))) {
-                throw Promise.AcknowledgedRowsAppearOnce.broken("a replay needs " + Keys.log(shard, position));
+            String key = chronicle.manifest.keyAt(position);
+            if (!Arrays.equals(
+                    objects.get(key),
+                    Objects.requireNonNull(chronicle.log.get(key)).bytes())) {
+                throw Promise.AcknowledgedRowsAppearOnce.broken("a replay needs " + key);
             }
         }
     }
 
     public Optional<Long> newestSnapshotOf(ShardId shard) {
-        return Optional.ofNullable(objects.lowerKey(Keys.snapshotsOf(shard) + Character.MAX_VALUE))
-                .filter(key -> key.startsWith(Keys.snapshotsOf(shard)))
-                .map(Keys::numberIn);
+        return newestSnapshotKey(shard).map(Keys::numberIn);
+    }
+
+    private Optional<String> newestSnapshotKey(ShardId shard) {
+        return chronicleOf(shard).manifest.foldersAfter(0).stream()
+                .flatMap(folder ->
+                        objects.subMap(folder.snapshots(), folder.snapshots() + Character.MAX_VALUE).keySet().stream())
+                .filter(key -> !LogFolder.isMarker(key))
+                .max(Comparator.comparingLong(Keys::numberIn));
+    }
+
+    public String keyAt(ShardId shard, long position) {
+        return chronicleOf(shard).manifest.keyAt(position);
+    }
+
+    /** Rule R4: whoever meets a hole must find the reason in the same folder. */
+    void checkMarked(ShardId shard, String deleted) {
+        if (Keys.isInALog(deleted)) {
+            LogPlace place = LogPlace.of(deleted);
+            LogFolder folder = place.segment().folderOf(shard.name());
+            String later = objects.higherKey(folder.snapshotsAfter(place.position()));
+            if (later == null || !later.startsWith(folder.snapshots())) {
+                throw Promise.LostClaimCommitsNothing.broken(
+                        "nothing beside " + deleted + " shows that it was trimmed");
+            }
+        }
     }
 
     private Chronicle chronicleOf(ShardId shard) {

@@ -43,7 +43,7 @@ public final class LostLog {
         Bucket bucket = cluster.store().seenByCommands();
         Map<String, byte[]> before = Map.copyOf(cluster.store().objects());
         bucket.delete(LongStream.rangeClosed(kept + 1, last)
-                .mapToObj(position -> Keys.log(shard, position))
+                .mapToObj(position -> cluster.auditors().history().keyAt(shard, position))
                 .toList());
         bucket.put(Keys.mark(shard.name(), shown), new byte[0]);
 

@@ -1,9 +1,11 @@
 package io.tidewater.simulator.run;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Cluster;
@@ -18,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Breaks one table or one bucket of a healed cluster, and leaves it broken until all other work has finished. Faults
@@ -80,7 +83,7 @@ final class LastingDamage {
         world.after(dice.millis(100, 5_000), () -> restart(restarted));
     }
 
-    /** It harms each table that has a log or a file there. */
+    /** It harms each table that has a log, a pack or a file there. */
     private void breakBucket(int bucket) {
         world.coverage().count("a bucket broken for good");
         world.note(() -> "== bucket " + bucket + " is broken for good");
@@ -89,7 +92,7 @@ final class LastingDamage {
         for (TableName table : workload.tables()) {
             if (IntStream.range(0, MOST_TABLETS)
                     .mapToObj(tablet -> cluster.auditors().history().manifestOf(table, tablet))
-                    .anyMatch(manifest -> bucketOf(Keys.logOf(manifest.shard())) == bucket)) {
+                    .anyMatch(manifest -> keysNeededBy(manifest).anyMatch(key -> bucketOf(key) == bucket))) {
                 harmed.add(table);
             }
         }
@@ -118,6 +121,13 @@ final class LastingDamage {
             Machine victim = dice.pick(others);
             world.after(dice.millis(100, 20_000), dice.chance(0.5) ? victim::pause : () -> restart(victim));
         }
+    }
+
+    private Stream<String> keysNeededBy(Manifest shard) {
+        return Stream.concat(
+                shard.foldersAfter(cluster.auditors().history().startOf(shard.shard())).stream()
+                        .map(LogFolder::log),
+                shard.packs().stream().map(Snapshot.Pack::key));
     }
 
     private static void restart(Machine machine) {

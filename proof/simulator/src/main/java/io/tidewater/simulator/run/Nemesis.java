@@ -45,6 +45,7 @@ final class Nemesis implements SimulatedStore.Observer {
         ISOLATE,
         CUT_FROM_STORE,
         CUT_FROM_BUCKET,
+        SLOW_BUCKET,
         STORE_OUTAGE,
         HOLD_ONE_KIND_OF_REQUEST,
         DELAY_CLAIMS,
@@ -176,6 +177,7 @@ final class Nemesis implements SimulatedStore.Observer {
                         .forEach(other -> cutBothWays(address, other, length));
             case CUT_FROM_STORE -> cutFromStore(address, length);
             case CUT_FROM_BUCKET -> cutFromBucket(dice.chance(0.7) ? List.of(address) : cluster.addresses(), length);
+            case SLOW_BUCKET -> slowBucket(length);
             case STORE_OUTAGE -> everyone().forEach(host -> cutFromStore(host, length));
             case HOLD_ONE_KIND_OF_REQUEST -> hold(victim.host(), length);
             case DELAY_CLAIMS -> delayClaims(victim);
@@ -293,6 +295,17 @@ final class Nemesis implements SimulatedStore.Observer {
         later(
                 length,
                 cluster.store().cutBucket(stripe, cut, hosts, dice.pick(List.of(Fate.VANISHES, Fate.FAILS)))::lift);
+    }
+
+    /** A link is small, so it may be slowed less, and pass the writes that it races. */
+    private void slowBucket(Duration length) {
+        SimulatedStore store = cluster.store();
+        int bucket = dice.between(0, store.buckets() - 1);
+        double linksSpared = dice.pick(List.of(0.0, 0.5, 1.0));
+        var rule = store.delay(
+                request -> store.bucketOf(request.key()) == bucket && !(isClaim(request) && dice.chance(linksSpared)),
+                dice.millis(500, 3_000));
+        later(length.plusSeconds(3), rule::lift);
     }
 
     private void cutBothWays(String one, String other, Duration length) {

@@ -41,6 +41,7 @@ public final class SimulatedStore {
     private final Map<Integer, Wire.Pair> links = new HashMap<>();
     private final MemoryBucket bucket = new MemoryBucket();
     private final List<Rule<StoreRequest, Fate>> rules = new ArrayList<>();
+    private final List<Rule<StoreRequest, Duration>> delays = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Set<String> cutOff = new HashSet<>();
     private Weather weather = Weather.CALM;
@@ -89,6 +90,11 @@ public final class SimulatedStore {
     public SimulatedStore(World world, int stripes) {
         this.world = world;
         this.stripes = stripes;
+    }
+
+    /** How many there are, added ones included. */
+    public int buckets() {
+        return stripes + added;
     }
 
     public int bucketOf(String key) {
@@ -142,6 +148,13 @@ public final class SimulatedStore {
         return rule;
     }
 
+    /** Those requests take so much longer to reach the store, and only then meet their fate. */
+    public Rule<StoreRequest, Duration> delay(Predicate<StoreRequest> matches, Duration longer) {
+        var rule = new Rule<>(matches, longer);
+        delays.add(rule);
+        return rule;
+    }
+
     /** As an operator does. */
     public void addBucket() {
         int number = stripes + added++;
@@ -172,6 +185,7 @@ public final class SimulatedStore {
         links.values().forEach(Wire.Pair::mend);
         rules.forEach(Rule::lift);
         rules.clear();
+        delays.clear();
     }
 
     /** The store as one process sees it. */
@@ -185,6 +199,20 @@ public final class SimulatedStore {
         var exchange = new Exchange<>(request, thread, effect);
         world.spend(Cost.STORE_REQUEST, 1);
         world.spend(Cost.BYTE_MOVED, request.bytes().length);
+        for (Rule<StoreRequest, Duration> delay : delays) {
+            if (delay.takes(request)) {
+                stragglers++;
+                world.after(delay.treatment(), () -> {
+                    stragglers--;
+                    decide(request, exchange);
+                });
+                return exchange.answer;
+            }
+        }
+        return decide(request, exchange);
+    }
+
+    private <T> CompletableFuture<T> decide(StoreRequest request, Exchange<T> exchange) {
         for (Rule<StoreRequest, Fate> rule : rules) {
             if (rule.takes(request)) {
                 if (rule.treatment() == Fate.HELD) {

@@ -38,6 +38,9 @@ class SeedsTest {
                         Stream.of(
                                 "a claim landed in a trimmed hole",
                                 "a repeated write landed in a trimmed hole",
+                                "a write landed beyond a hole",
+                                "a stray landed beyond a link",
+                                "a log moved to another bucket",
                                 "a loss was accepted",
                                 "a batch was given up",
                                 "an undone position was refused",

@@ -90,6 +90,9 @@ class ConnectionTest {
 
     @Test
     void aCallThatIsStuckGetsARetrySignalAtItsDeadline() {
+        // Otherwise the owner may hand the shard on, which answers the call sooner.
+        story.peersOf(story.owner()).forEach(Machine::kill);
+        story.pass(5);
         story.hold(request -> request.puts() && request.key().contains("/log/"));
 
         var seal = story.ask(story.owner(), new Call.Seal(ORDERS, null, 0, false));

@@ -237,10 +237,8 @@ class FencingTest {
         story.await(writer.append(4));
         long end = story.manifest().position();
         story.await(writer.append(1));
-        story.until(() -> !story.cluster
-                .store()
-                .objects()
-                .containsKey(Keys.log(story.manifest().shard(), end)));
+        story.until(() ->
+                !story.cluster.store().objects().containsKey(story.manifest().keyAt(end)));
 
         foundation.forEach(story.cluster.store().direct()::put);
         slowClaim.lift();
@@ -267,7 +265,7 @@ class FencingTest {
         var lastWrite = story.hold(story.logging(LogRecord.Packed.class));
         story.write(5);
         story.untilHit(lastWrite);
-        String position = Keys.log(story.manifest().shard(), story.manifest().position() + 1);
+        String position = story.manifest().keyAt(story.manifest().position() + 1);
         List<Machine> rivals = story.peersOf(owner);
         var claims = rivals.stream()
                 .map(rival -> story.hold(sentBy(rival).and(story.logging(LogRecord.Claim.class))))

@@ -35,7 +35,7 @@ class FollowingTest {
         var log = story.when(
                 reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) < end),
                 Fate.SUCCEEDS);
-        var last = story.when(reading(Keys.log(story.manifest().shard(), end)), Fate.SUCCEEDS);
+        var last = story.when(reading(story.manifest().keyAt(end)), Fate.SUCCEEDS);
 
         Machine old = story.owner();
         old.kill();

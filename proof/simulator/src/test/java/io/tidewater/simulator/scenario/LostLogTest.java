@@ -9,7 +9,6 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
@@ -145,7 +144,7 @@ class LostLogTest {
 
     private void loseAfter(long kept) {
         for (long position = kept + 1; position <= story.manifest().position(); position++) {
-            String key = Keys.log(story.manifest().shard(), position);
+            String key = story.manifest().keyAt(position);
             lost.put(key, story.cluster.store().objects().get(key));
             story.cluster.store().direct().delete(List.of(key));
         }

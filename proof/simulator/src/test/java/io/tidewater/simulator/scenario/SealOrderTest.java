@@ -17,10 +17,13 @@ class SealOrderTest {
     void itFollowsRowsThatAreBeingStoredAndPassesThoseThatWait() {
         Client.Writer first = story.open("first");
         Client.Writer second = story.open("second");
+        Client.Writer third = story.open("third");
         var storing = story.hold(story.logging(LogRecord.Append.class));
         var sent = first.append(3);
         story.untilHit(storing);
-        var waiting = second.append(4);
+        var sentBeside = second.append(2);
+        story.pass(1);
+        var waiting = third.append(4);
         story.pass(1);
         var checkpoint = story.newClient().checkpoint(Story.ORDERS);
         story.until(() -> story.count(Count.SEALS) > 0);
@@ -29,9 +32,10 @@ class SealOrderTest {
         storing.lift();
         story.await(checkpoint);
         story.await(sent);
+        story.await(sentBeside);
         story.await(waiting);
-        assertThat(story.rowsInBase()).isEqualTo(3);
-        assertThat(story.rows()).isEqualTo(7);
+        assertThat(story.rowsInBase()).isEqualTo(5);
+        assertThat(story.rows()).isEqualTo(9);
         assertThat(story.count(Count.PASSES_FAILED)).isZero();
     }
 }

@@ -47,6 +47,8 @@ class StrangersTest {
                 assertThat(addressesIn(statusOf(member))).hasSize(2).doesNotContain(dead.address());
             }
             assertServesAlone(stranger, dead.address());
+            // The client may know no other address, and what is tested is where the members send it.
+            story.cluster.network().cut(story.client.host().name(), dead.address());
             story.await(story.open("job").append(5));
             assertThat(story.await(story.client.scan(Story.ORDERS, false))).isEqualTo(10);
         }

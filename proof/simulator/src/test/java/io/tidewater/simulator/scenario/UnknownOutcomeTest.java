@@ -33,7 +33,7 @@ class UnknownOutcomeTest {
         Client.Writer first = story.open("first");
         Client.Writer second = story.open("second");
         story.pass(5);
-        String position = Keys.log(story.manifest().shard(), story.manifest().position() + 1);
+        String position = story.manifest().keyAt(story.manifest().position() + 1);
         var failing = story.when(
                 sentBy(story.owner()).and(put -> put.puts() && put.key().equals(position)), Fate.FAILS);
         var blocked = first.append(5);

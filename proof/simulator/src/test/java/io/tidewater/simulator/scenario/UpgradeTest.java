@@ -74,7 +74,7 @@ class UpgradeTest {
         story.until(this::isUpgraded);
 
         assertThat(logs()).hasSize(13).allSatisfy(log -> {
-            assertThat(versionOf(Keys.log(log.shard(), log.position()))).isEqualTo(Levels.LOWEST);
+            assertThat(versionOf(log.keyAt(log.position()))).isEqualTo(Levels.LOWEST);
             assertThat(log.claim().address()).isEqualTo("upgrade");
         });
         assertThat(story.rows()).isEqualTo(5);

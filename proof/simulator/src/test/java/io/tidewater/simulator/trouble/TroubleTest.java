@@ -85,7 +85,6 @@ class TroubleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K35: a log cannot leave its bucket", withExceptions = MultipleFailuresError.class)
     void logsLeaveABucketThatCarriesAFifthOfItsUploads() {
         var rig = new Rig(NODES);
         int bucket = Rig.BUCKETS - 1;

@@ -3,31 +3,109 @@ package io.tidewater.core.format.record;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.format.Envelope;
-import io.tidewater.core.format.Keys;
-import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.LogPlace;
+import io.tidewater.core.format.Segment;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One position of a shard's log. An object without records only proves that its writer still owns the shard.
+ * One position of a shard's log. An object without records only proves that its writer still owns the shard. One with a claim
+ * and a next segment is a <i>link</i>.
  *
- * @param epoch that of the claim under which it was written; a claim carries the epoch that it begins
+ * @param segment absent in {@link Segment#FIRST}
+ * @param counted if it was sent before the position below it had counted, the last that had
+ * @param epoch that of the claim under which it was written; a link carries that of the segment which it begins
  * @param writtenAtMillis the writer's wall time before it first sent the object
  * @param retentionMillis how long after that time the receipts last that its writer gives on its strength
+ * @param next absent from the claims of formats 1 and 2, after which the same segment goes on
  */
 public record LogObject(
         String shard,
         long position,
+        @Nullable Segment segment,
+        @Nullable Long counted,
         long epoch,
         long writtenAtMillis,
         @Nullable Long retentionMillis,
-        List<LogRecord> records) {
+        List<LogRecord> records,
+        @Nullable Segment next) {
     /** More than an object with a claim or a split takes. */
     public static final int FENCE_BYTES = 16 << 10;
 
-    /** An object on which no receipt rests. */
+    /** An object of the first segment, on which no receipt rests. */
     public LogObject(String shard, long position, long epoch, long writtenAtMillis, List<LogRecord> records) {
-        this(shard, position, epoch, writtenAtMillis, null, records);
+        this(shard, Segment.FIRST.at(position), epoch, writtenAtMillis, records);
+    }
+
+    /** The same in any segment. */
+    public LogObject(String shard, LogPlace place, long epoch, long writtenAtMillis, List<LogRecord> records) {
+        this(shard, place, place.position() - 1, epoch, writtenAtMillis, null, records);
+    }
+
+    /** From a writer that has counted the log through {@code counted}. */
+    public LogObject(
+            String shard,
+            LogPlace place,
+            long counted,
+            long epoch,
+            long writtenAtMillis,
+            @Nullable Long retentionMillis,
+            List<LogRecord> records) {
+        this(
+                shard,
+                place.position(),
+                place.segment().equals(Segment.FIRST) ? null : place.segment(),
+                counted == place.position() - 1 ? null : Long.valueOf(counted),
+                epoch,
+                writtenAtMillis,
+                retentionMillis,
+                records,
+                null);
+    }
+
+    /** This claim as a link to a new segment in that bucket. The id is a hash of the link, so no other link has it. */
+    public LogObject linkingTo(@Nullable Integer bucket) {
+        var claim = (LogRecord.Claim) records.getFirst();
+        String unique =
+                key() + " " + counted + " " + epoch + " " + writtenAtMillis + " " + claim.address() + " " + claim.run();
+        UUID hash = UUID.nameUUIDFromBytes(unique.getBytes(StandardCharsets.UTF_8));
+        String id = HexFormat.of().toHexDigits(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
+        return new LogObject(
+                shard,
+                position,
+                segment,
+                counted,
+                epoch,
+                writtenAtMillis,
+                retentionMillis,
+                records,
+                new Segment(bucket, id));
+    }
+
+    public LogPlace place() {
+        return Objects.requireNonNullElse(segment, Segment.FIRST).at(position);
+    }
+
+    /** Where the log goes on, if this object is part of it. */
+    public LogPlace placeAfter() {
+        return next == null ? place().next() : next.at(position + 1);
+    }
+
+    public String key() {
+        return place().keyIn(shard);
+    }
+
+    public long countedWhenSent() {
+        return counted == null ? position - 1 : counted;
+    }
+
+    /** How far the log must have come for this to be stored. One that was sent early may lie beyond a hole or a link. */
+    public long vouchesFor() {
+        return counted == null ? position : counted;
     }
 
     public byte[] encode() {
@@ -39,13 +117,13 @@ public record LogObject(
         return Envelope.LOG.write(this, level);
     }
 
-    public static LogObject decode(ShardId shard, long position, byte[] bytes) {
-        String key = Keys.log(shard, position);
+    public static LogObject decode(String key, byte[] bytes) {
         LogObject object = Envelope.LOG.read(key, bytes, LogObject.class);
-        if (!shard.name().equals(object.shard) || position != object.position) {
+        if (!object.key().equals(key)) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
-                    "object " + key + " holds position " + object.position + " of shard " + object.shard);
+                    "object " + key + " holds position " + object.position + " of shard " + object.shard
+                            + ", which belongs at " + object.key());
         }
         return object;
     }

@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Ration.class, name = "ration")
 })
 public sealed interface LogRecord {
-    /** The only record of an object that is never deleted, and after which the owner writes nothing. */
+    /** The only record of an object that is never deleted, and after which its segment holds nothing. */
     sealed interface Fence extends LogRecord {}
 
     /** A record for a tablet that must exist. */
@@ -58,7 +58,7 @@ public sealed interface LogRecord {
         TabletRef tablet();
     }
 
-    /** This run of the node at {@code address} owns the shard from here. */
+    /** This run of the node at {@code address} owns the shard from here. Its object is a link: see {@link LogObject}. */
     record Claim(String address, String run) implements Fence {}
 
     /** The log ends here, and the shard's two children carry on. */

@@ -6,11 +6,13 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Envelope;
-import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the same in every shard, and new after each accepted loss. Calls between shards carry it
  * @param promisedUntilMillis no receipt that any owner has given lasts longer
  * @param ration see {@link LogRecord.Ration}
- * @param fences the positions of claims and of a split, which trimming must leave
+ * @param fences the positions of links and of a split, which trimming must leave
+ * @param chain absent before format 3
  * @param tombstones the ids of the tables that were dropped last
  */
 public record Snapshot(
@@ -33,6 +36,7 @@ public record Snapshot(
         @Nullable Long promisedUntilMillis,
         @Nullable Long ration,
         List<Long> fences,
+        Chain chain,
         List<Link> lineage,
         List<String> tombstones,
         List<InheritedPacks> estates,
@@ -42,6 +46,10 @@ public record Snapshot(
         List<Pack> packs,
         List<Schema> schemas,
         List<SavedTablet> tablets) {
+    public Snapshot {
+        chain = Objects.requireNonNullElse(chain, Chain.UNLINKED);
+    }
+
     /** A claim's position, and a hash of what no other claim there would share. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"position", "hash"})
@@ -52,7 +60,7 @@ public record Snapshot(
 
     /** The state of a first shard before its log begins, at position 1. */
     public static Snapshot empty(ShardId shard) {
-        return bare(shard, 0, false, List.of());
+        return bare(shard, 0, false, List.of(), Chain.UNLINKED);
     }
 
     /**
@@ -60,13 +68,13 @@ public record Snapshot(
      * found no snapshot would take the trimmed log for a new one.
      */
     public static Snapshot marker(InheritedPacks estate) {
-        return bare(estate.ancestor(), estate.position() + 1, true, estate.fences());
+        return bare(estate.ancestor(), estate.position() + 1, true, estate.fences(), estate.chain());
     }
 
-    private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences) {
+    private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences, Chain chain) {
         return new Snapshot(
-                shard, position, 0, 0, null, split, 0, null, null, fences, List.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of(), List.of(), List.of(), List.of());
+                shard, position, 0, 0, null, split, 0, null, null, fences, chain, List.of(), List.of(), List.of(),
+                List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** Whether this is a split shard's last state, from which its children start. */
@@ -92,6 +100,7 @@ public record Snapshot(
                 promisedUntilMillis,
                 ration,
                 List.of(),
+                Chain.UNLINKED,
                 lineage,
                 tombstones,
                 heir ? estates : List.of(),
@@ -116,6 +125,7 @@ public record Snapshot(
                 promisedUntilMillis,
                 ration,
                 fences,
+                chain,
                 lineage,
                 tombstones,
                 estates,
@@ -127,8 +137,13 @@ public record Snapshot(
                 tablets.stream().map(SavedTablet::withoutRows).toList());
     }
 
+    /** It lies with the log that follows it. */
+    public LogFolder folder() {
+        return chain.last().folderOf(shard.name());
+    }
+
     public String key() {
-        return Keys.snapshot(shard, position);
+        return folder().snapshot(position);
     }
 
     public byte[] encode() {

@@ -27,7 +27,7 @@ public final class Failures {
     /** Logs a failure of work that will be tried again, and gives its cause in words. */
     public String report(String work, Throwable failure) {
         TidewaterException cause = TidewaterException.from(failure);
-        if (log.isOpen() && cause.code() != ErrorCode.NO_SUCH_TABLE) {
+        if (log.isOpen() && cause.code() != ErrorCode.NO_SUCH_TABLE && !(cause instanceof LogMoved)) {
             LOG.warn(
                     "shard {}: {} failed: {}",
                     shard,

@@ -5,7 +5,6 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
@@ -35,7 +34,6 @@ public final class ShardContext {
     private final Manifest manifest;
     private final ShardLog log;
     private final Uploads uploads;
-    private final int bucket;
     private final Environment env;
     private final Settings settings;
     private final Duration logStall;
@@ -45,6 +43,7 @@ public final class ShardContext {
     private final Failures failures;
     private final Chores chores;
     private final Set<CompletableFuture<?>> calls = new LinkedHashSet<>();
+    private final Set<CompletableFuture<?>> inThisBucket = new LinkedHashSet<>();
 
     public ShardContext(
             Manifest manifest,
@@ -56,8 +55,6 @@ public final class ShardContext {
             Supplier<Duration> gather) {
         this.manifest = manifest;
         this.log = new ShardLog(manifest, env, counters, settings.retention(), gather);
-        this.bucket =
-                env.store().buckets().numberOf(Keys.logOf(manifest.shard())).orElseThrow();
         this.uploads = new Uploads(manifest, env.store());
         this.env = env;
         this.settings = settings;
@@ -67,6 +64,8 @@ public final class ShardContext {
         this.stalls = stalls;
         this.failures = new Failures(manifest.shard(), log);
         log.onClose(() -> List.copyOf(calls).forEach(call -> call.cancel(false)));
+        log.onMove(() ->
+                List.copyOf(inThisBucket).forEach(work -> work.completeExceptionally(new LogMoved(manifest.shard()))));
         this.chores = new Chores(manifest.shard(), env.loop(), log, stalls, failures);
     }
 
@@ -74,7 +73,7 @@ public final class ShardContext {
     public long commitTimeMillis() {
         long own = env().loop().wallMillis();
         return env().store()
-                .storeTime(Keys.logOf(manifest().shard()))
+                .storeTime(manifest.folder().log())
                 .map(time -> time.nearestTo(own))
                 .orElse(own);
     }
@@ -87,9 +86,9 @@ public final class ShardContext {
         return log;
     }
 
-    /** The number of the bucket that has the shard's log and packs. */
+    /** The number of the bucket that the shard's log and packs go to now. */
     public int bucket() {
-        return bucket;
+        return log.bucket();
     }
 
     /** The bucket that a job's files for this tablet go to, if that is one of several. */
@@ -144,6 +143,13 @@ public final class ShardContext {
                 .thenCompose(outcome -> outcome);
     }
 
+    /** The same for work in the log's bucket, which is given up when the log leaves that. */
+    public <T> CompletableFuture<T> resumeUnlessMoved(CompletableFuture<T> elsewhere) {
+        CompletableFuture<T> outcome = resume(elsewhere);
+        inThisBucket.add(outcome);
+        return outcome.whenComplete((_, _) -> inThisBucket.remove(outcome));
+    }
+
     /** Calls another shard, through any changes of its owner. */
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
         if (log.isClosed()) {
@@ -175,7 +181,7 @@ public final class ShardContext {
      */
     public CompletableFuture<Void> lookForSuccessor() {
         long next = manifest.position() + 1;
-        return resume(env.store().find(Keys.log(manifest.shard(), next)))
+        return resume(env.store().find(manifest.keyAt(next)))
                 .thenCompose(found -> found.isPresent() && log.nextUnsent() == next
                         ? log.barrier(ShardLog.Pace.GATHER)
                         : Futures.done());

@@ -46,7 +46,7 @@ public final class Uploads {
      * that names the lot has been applied or the log has closed.
      */
     public <T> CompletableFuture<T> withLot(Function<UploadId, CompletableFuture<T>> work) {
-        return withLot(uploadsOfEpoch, work);
+        return withLot(manifest.folder().uploads(manifest.epoch()), work);
     }
 
     /** The same for a table's files. The table has a tablet here, or the work first logs that it is being created. */

@@ -38,7 +38,7 @@ public final class AncestorCleaner {
                     .thenCompose(answer -> answer.used() ? Futures.done() : settle(estate, answer.end()));
         }
         return new Trimmer(context.env(), context.counters())
-                .saveAndTrim(Snapshot.marker(estate))
+                .close(Snapshot.marker(estate))
                 .thenCompose(_ -> context.log()
                         .commit(new LogRecord.Released(estate.ancestor().name()), ShardLog.Pace.GATHER));
     }

@@ -95,7 +95,9 @@ public final class OrphanSweeper {
                         .filter(_ -> epoch.hadTablets())
                         .map(tablet -> TableFolders.of(tablet.definition())));
         return Stream.concat(
-                        Stream.of(epoch.uploads()),
+                        Keys.uploadsAnywhere(
+                                epoch.uploads(), context.env().store().buckets())
+                                .stream(),
                         tables.distinct()
                                 .flatMap(
                                         table -> table.all(context.env().store().buckets()).stream())

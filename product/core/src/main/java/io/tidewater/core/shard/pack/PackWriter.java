@@ -34,18 +34,22 @@ public final class PackWriter {
         return context.uploads().withLot(lot -> {
             String key = lot.keyPrefix() + "rows.pack";
             Executor slices = pool.slices(due);
+            CompletableFuture<Void> over = Futures.pending();
             Function<PackBuilder.Built, CompletableFuture<Stored>> store = pack -> {
                 CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes(), due);
+                over.thenRun(() -> uploaded.cancel(false));
                 env.cache().put(key, pack.bytes());
                 var described = new Stored(key, lot.number(), pack.bytes().length, pack.entries());
                 return uploaded.thenApply(_ -> described);
             };
             CompletableFuture<Stored> stored = Futures.done()
                     .thenComposeAsync(_ -> build(sources, codec, pool, slices).thenCompose(store), slices);
-            return context.resume(stored).thenCompose(pack -> {
-                context.counters().increment(Counters.Count.PACKS);
-                return name.apply(pack);
-            });
+            return context.resumeUnlessMoved(stored)
+                    .whenComplete((_, _) -> over.complete(null))
+                    .thenCompose(pack -> {
+                        context.counters().increment(Counters.Count.PACKS);
+                        return name.apply(pack);
+                    });
         });
     }
 

@@ -53,6 +53,7 @@ public final class Packer {
     private final Workers pool;
     private final Trimmer trimmer;
     private final RowMemory memory;
+    private final FormerFolders formerFolders;
     private CompletableFuture<Void> round = Futures.done();
     private long snapshotPosition;
     private long dueNanos;
@@ -72,12 +73,15 @@ public final class Packer {
         this.manifest = context.manifest();
         this.env = context.env();
         this.trimmer = new Trimmer(env, context.counters());
+        this.formerFolders = new FormerFolders(context, trimmer);
         this.snapshotPosition = snapshotPosition;
         this.mayBeUntrimmed = snapshotPosition > 0;
         this.memory = memory;
         this.calmNanos = env.loop().nanoTime();
         this.pool = pool;
         context.log().onClose(this::endTrimming);
+        // A snapshot at the link itself would have to read that back from the slow bucket.
+        context.log().onMove(() -> context.log().barrier(ShardLog.Pace.GATHER));
     }
 
     public void start() {
@@ -136,6 +140,13 @@ public final class Packer {
         long interval = context.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
         boolean due = env.loop().nanoTime() - dueNanos >= 0;
+        if (due) {
+            formerFolders.trim(snapshotPosition);
+        }
+        // Until a snapshot follows a move, a takeover needs both buckets.
+        if (!saving && manifest.foldersAfter(snapshotPosition).size() > 1) {
+            return pack();
+        }
         if (hasRows
                 ? due || memory.isShort()
                 : due && (trimming != null || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
@@ -147,11 +158,10 @@ public final class Packer {
 
     /** An earlier owner may have died between its snapshot and its trim, and an idle shard makes no other. */
     private CompletableFuture<Void> finishTrim() {
-        return context.resume(trimmer.isUnfinished(manifest.shard(), snapshotPosition, manifest.fences()))
-                .thenCompose(unfinished -> {
-                    mayBeUntrimmed = unfinished;
-                    return unfinished ? pack() : Futures.done();
-                });
+        return context.resume(trimmer.isUnfinished(manifest, snapshotPosition)).thenCompose(unfinished -> {
+            mayBeUntrimmed = unfinished;
+            return unfinished ? pack() : Futures.done();
+        });
     }
 
     private CompletableFuture<Void> packNext(Queue<Tablet> tablets, Due latest) {
@@ -229,12 +239,13 @@ public final class Packer {
         Stalls.Work work =
                 trimming == null ? context.stalls().begin("trimming the log of shard " + manifest.shard()) : trimming;
         trimming = work;
-        trimmer.saveAndTrim(snapshot).whenComplete((_, failure) -> {
+        context.resumeUnlessMoved(trimmer.saveAndTrim(snapshot)).whenComplete((_, failure) -> {
             saving = false;
             if (failure == null) {
                 endTrimming();
                 mayBeUntrimmed = false;
                 snapshotPosition = snapshot.position();
+                formerFolders.trim(snapshotPosition);
                 shortUntilNanos = env.loop().nanoTime()
                         + 2 * context.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;
             } else {

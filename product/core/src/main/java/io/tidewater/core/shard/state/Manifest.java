@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.Bars;
@@ -55,6 +56,7 @@ public final class Manifest implements LogState {
     private final PackReferences holdings;
     private final UploadLedger ledger;
     private final List<Tablet> lastChanged = new ArrayList<>();
+    private Chain chain;
     private long position;
     private long epoch;
     private long writtenAtMillis;
@@ -82,6 +84,7 @@ public final class Manifest implements LogState {
         ration = saved.ration();
         tombstones = new LinkedHashSet<>(saved.tombstones());
         fences = new ArrayList<>(saved.fences());
+        chain = saved.chain();
         lineage = new ClaimHistory(saved.lineage());
         estates = new ArrayList<>(saved.estates());
         garbage = new Garbage(saved.garbagePacks(), saved.garbageFiles());
@@ -108,6 +111,7 @@ public final class Manifest implements LogState {
                 promisedUntilMillis,
                 ration,
                 List.copyOf(fences),
+                chain,
                 lineage.links(),
                 List.copyOf(tombstones),
                 List.copyOf(estates),
@@ -120,24 +124,25 @@ public final class Manifest implements LogState {
     }
 
     @Override
-    public boolean isContinuedBy(LogObject object) {
-        return !split
-                && object.position() == position + 1
-                && object.epoch() == (object.holdsClaim() ? epoch + 1 : epoch);
-    }
-
-    @Override
     public List<Outcome> apply(LogObject object) {
         if (!isContinuedBy(object)) {
             throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
                     + " cannot apply position " + object.position() + ", epoch " + object.epoch());
         }
+        boolean moves = isMovedBy(object);
         lastChanged.clear();
         position = object.position();
         epoch = object.epoch();
         writtenAtMillis = object.writtenAtMillis();
         if (object.retentionMillis() != null) {
             promisedUntilMillis = Math.max(promisedUntilMillis(), writtenAtMillis + object.retentionMillis());
+        }
+        if (object.next() != null) {
+            chain = chain.then(object.placeAfter());
+        }
+        if (moves) {
+            fences.add(position);
+            return List.of(Outcome.DONE);
         }
 
         var outcomes = new ArrayList<Outcome>(object.records().size());
@@ -420,6 +425,7 @@ public final class Manifest implements LogState {
                         shard,
                         position,
                         List.copyOf(fences),
+                        chain,
                         holdings.packs().stream()
                                 .filter(holdings::owns)
                                 .map(Snapshot.Pack::key)
@@ -550,6 +556,11 @@ public final class Manifest implements LogState {
     @Override
     public List<Long> fences() {
         return List.copyOf(fences);
+    }
+
+    @Override
+    public Chain chain() {
+        return chain;
     }
 
     /** No receipt that any owner has given so far lasts longer, whatever that owner's clock and settings were. */

@@ -3,6 +3,8 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Chain;
+import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.SavedTransaction;
@@ -145,7 +147,7 @@ public final class Reconciler {
      * <p>Every shard leaps. A store that has lost one log's end may have lost another's without trace, and that log's owner is
      * then beyond its bar.
      */
-    public Snapshot stateOf(Manifest manifest, long bar, long lastEpoch, List<Long> fences) {
+    public Snapshot stateOf(Manifest manifest, long bar, long lastEpoch, List<Long> fences, Chain chain) {
         if (woundBack.contains(manifest.shard())) {
             // The lost part may have committed files that a base table in another shard holds, so the ledger no longer
             // proves any of that epoch's uploads to be orphans (rule R12).
@@ -156,9 +158,10 @@ public final class Reconciler {
         manifest.disownLaterPositions(nowMillis);
         Snapshot mended = manifest.snapshot();
         Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
+        long position = Math.max(bar + LEAP, positionByClock(nowMillis));
         return new Snapshot(
                 mended.shard(),
-                Math.max(bar + LEAP, positionByClock(nowMillis)),
+                position,
                 // An earlier repair may be lost without trace, and its uploads must not get the same keys.
                 lastEpoch + nowMillis % LEAP,
                 nextIncarnation(),
@@ -168,6 +171,7 @@ public final class Reconciler {
                 mended.promisedUntilMillis(),
                 mended.ration(),
                 fences,
+                chain.then(Segment.FIRST.at(position + 1)),
                 mended.lineage(),
                 mended.tombstones(),
                 mended.estates(),

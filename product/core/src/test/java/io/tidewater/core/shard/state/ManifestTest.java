@@ -263,8 +263,8 @@ class ManifestTest {
         long position = manifest.position() + 1;
         long epoch = manifest.epoch() + (record instanceof LogRecord.Claim ? 1 : 0);
         byte[] stored = new LogObject(SHARD.name(), position, epoch, 0, List.of(record)).encode();
-        Outcome outcome =
-                manifest.apply(LogObject.decode(SHARD, position, stored)).getFirst();
+        Outcome outcome = manifest.apply(LogObject.decode(Keys.log(SHARD, position), stored))
+                .getFirst();
         byte[] snapshot = manifest.snapshot().encode();
         long stateBytes = manifest.stateBytes();
         manifest = new Manifest(Snapshot.decode(Keys.snapshot(SHARD, position), snapshot));

@@ -1,0 +1,93 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.log.BucketChoice;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.store.ObjectStore;
+import java.time.Duration;
+import java.util.stream.IntStream;
+
+/** Moves a shard's log to the bucket of {@link BucketChoice}, once that choice has lasted. Runs on the loop. */
+final class LogMover {
+    private static final Duration TICK = Duration.ofMillis(500);
+
+    /** Time for a hiccup to pass, and for a probe to show that the chosen bucket has become slow too. */
+    private static final Duration SECOND_THOUGHT = Duration.ofSeconds(1);
+
+    /** A bucket that cannot bear a load looks well without it, so the rest doubles for as long as a log keeps moving. */
+    private static final Duration FIRST_REST = Duration.ofSeconds(30);
+
+    private static final Duration LONGEST_REST = Duration.ofMinutes(16);
+
+    private final ShardContext context;
+    private final ShardLog log;
+    private final ObjectStore store;
+    private final Scheduler loop;
+    private final int turn;
+    private Duration rest = FIRST_REST;
+    private long restedNanos;
+
+    LogMover(ShardContext context) {
+        this.context = context;
+        this.log = context.log();
+        this.store = context.env().store();
+        this.loop = context.env().loop();
+        // Among the first buckets, this deals a log to the one that it began in.
+        this.turn = store.buckets()
+                .striping()
+                .stripeOf(Keys.logOf(context.manifest().shard()), Integer.MAX_VALUE);
+    }
+
+    void start() {
+        beginRest();
+        log.onMove(this::moved);
+        context.chores().after(TICK, this::tick);
+    }
+
+    private void tick() {
+        int chosen = choose(Duration.ZERO);
+        if (chosen == log.bucket()) {
+            context.chores().after(TICK, this::tick);
+            return;
+        }
+        context.resume(Futures.allOf(store.probe(chosen), loop.sleep(SECOND_THOUGHT)))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        log.moveTo(choose(BucketChoice.SLOW) == chosen ? chosen : log.bucket());
+                    }
+                    context.chores().after(TICK, this::tick);
+                });
+    }
+
+    /** @param unknown what to assume of a bucket that this node has not written to lately */
+    private int choose(Duration unknown) {
+        int current = log.bucket();
+        if (!log.canMove() || store.buckets().known() == 1) {
+            return current;
+        }
+        return BucketChoice.choose(
+                turn,
+                current,
+                store.writeDelay(current).orElse(Duration.ZERO),
+                loop.nanoTime() - restedNanos >= 0,
+                IntStream.range(0, store.buckets().inUse())
+                        .mapToObj(bucket -> store.writeDelay(bucket).orElse(unknown))
+                        .toList());
+    }
+
+    private void moved() {
+        if (loop.nanoTime() - restedNanos > LONGEST_REST.toNanos()) {
+            rest = FIRST_REST;
+        } else if (log.bucket() == turn % store.buckets().inUse() && rest.compareTo(LONGEST_REST) < 0) {
+            rest = rest.multipliedBy(2);
+        }
+        beginRest();
+    }
+
+    private void beginRest() {
+        restedNanos = loop.nanoTime() + rest.plus(context.chores().spread(rest)).toNanos();
+    }
+}
