@@ -60,6 +60,9 @@ public final class ShardLog {
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
 
+    /** Sent before those: see {@link #passesRows}. */
+    private final Deque<Entry> ahead = new ArrayDeque<>();
+
     /** The entries of each object that has been sent and has not counted, oldest first. */
     private final Deque<List<Entry>> sending = new ArrayDeque<>();
 
@@ -129,7 +132,7 @@ public final class ShardLog {
         if (state.position() >= proof) {
             return Futures.done();
         }
-        if (!waiting.isEmpty() || !canMove()) {
+        if (next() != null || !canMove()) {
             return barrier(Pace.GATHER);
         }
         if (!sending.isEmpty()) {
@@ -155,7 +158,7 @@ public final class ShardLog {
             return Futures.failed(moved());
         }
         CompletableFuture<Outcome> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
-        waiting.addFirst(waiting.removeLast());
+        ahead.addFirst(ahead.removeLast());
         sending.stream()
                 .flatMap(List::stream)
                 .filter(entry -> entry.record() instanceof LogRecord.OfTablet rows
@@ -209,7 +212,9 @@ public final class ShardLog {
         segment.stop();
         var abandoned = new ArrayList<Entry>();
         sending.forEach(abandoned::addAll);
+        abandoned.addAll(ahead);
         abandoned.addAll(waiting);
+        ahead.clear();
         waiting.clear();
         hold(-heldBytes);
         closed.complete(null);
@@ -279,12 +284,32 @@ public final class ShardLog {
         }
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
         var entry = new Entry(record, pace, bytes, Futures.pending());
-        waiting.add(entry);
+        (passesRows(record) ? ahead : waiting).add(entry);
         waitingBytes += bytes;
         hold(bytes);
         urgent += pace == Pace.NOW ? 1 : 0;
         arrangeFlush();
         return entry.outcome();
+    }
+
+    /**
+     * A full log has seconds of rows waiting. The records that take stored rows further have nothing to do with those, and a tablet
+     * makes one merge at a time, so behind them it would fall ever further back.
+     */
+    private static boolean passesRows(@Nullable LogRecord record) {
+        return record instanceof LogRecord.Seal
+                || record instanceof LogRecord.Merged
+                || record instanceof LogRecord.Published
+                || record instanceof LogRecord.Retired
+                || record instanceof LogRecord.Packed;
+    }
+
+    private @Nullable Entry next() {
+        return (ahead.isEmpty() ? waiting : ahead).peek();
+    }
+
+    private boolean isFenceNext() {
+        return next() instanceof Entry next && next.record() instanceof LogRecord.Fence;
     }
 
     private void hold(long moreBytes) {
@@ -298,9 +323,7 @@ public final class ShardLog {
      * if it is full or that one is late, which keeps within that rate. A fence never does, so a stored split is no stray.
      */
     private OptionalLong nanosToNextSend() {
-        if (waiting.isEmpty()
-                || segment.isLeaving()
-                || sending.size() >= (waiting.element().record() instanceof LogRecord.Fence ? 1 : MOST_IN_FLIGHT)) {
+        if (next() == null || segment.isLeaving() || sending.size() >= (isFenceNext() ? 1 : MOST_IN_FLIGHT)) {
             return OptionalLong.empty();
         }
         long now = env.loop().nanoTime();
@@ -386,14 +409,12 @@ public final class ShardLog {
         var batch = new ArrayList<Entry>(waiting.size());
         long bytes = 0;
         do {
-            Entry entry = waiting.remove();
+            Entry entry = (ahead.isEmpty() ? waiting : ahead).remove();
             batch.add(entry);
             bytes += entry.bytes();
             waitingBytes -= entry.bytes();
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
-        } while (!waiting.isEmpty()
-                && bytes < MAX_OBJECT_BYTES
-                && !(waiting.element().record() instanceof LogRecord.Fence));
+        } while (next() != null && bytes < MAX_OBJECT_BYTES && !isFenceNext());
         return batch;
     }
 
