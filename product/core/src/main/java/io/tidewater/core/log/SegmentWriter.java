@@ -29,7 +29,7 @@ final class SegmentWriter {
 
     interface Listener {
         /** The oldest object that was given to {@link #send} is part of the log. */
-        void counted(LogObject object);
+        void counted(LogObject object, Duration took);
 
         /** The segment ends with this link of {@link #leave}. What has not counted by now never will. */
         void left(LogObject link);
@@ -217,12 +217,13 @@ final class SegmentWriter {
             if (needsCheck(oldest) || (stored.leaves() && !looked)) {
                 break;
             }
+            Duration took = waited();
             slots.remove();
             if (stored.leaves()) {
                 stop();
                 listener.left(stored.object());
             } else {
-                listener.counted(stored.object());
+                listener.counted(stored.object(), took);
             }
         }
         checkIfNeeded();

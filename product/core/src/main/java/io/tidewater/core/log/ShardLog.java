@@ -78,6 +78,7 @@ public final class ShardLog {
     private boolean ending;
     private boolean flushQueued;
     private int urgent;
+    private long writesSinceLate = MOST_IN_FLIGHT;
     private long heldBytes;
     private long waitingBytes;
     private long readableUntilMillis;
@@ -274,6 +275,11 @@ public final class ShardLog {
         return segment.waited();
     }
 
+    /** Whether a write is late, or one of the last few was. */
+    public boolean hasBeenLate() {
+        return writesSinceLate < MOST_IN_FLIGHT || waitingForStore().compareTo(LATE) >= 0;
+    }
+
     public TidewaterException moved() {
         return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + state.shard());
     }
@@ -428,7 +434,8 @@ public final class ShardLog {
 
     private final class Progress implements SegmentWriter.Listener {
         @Override
-        public void counted(LogObject object) {
+        public void counted(LogObject object, Duration took) {
+            writesSinceLate = took.compareTo(LATE) >= 0 ? 0 : writesSinceLate + 1;
             Iterator<Outcome> outcomes = apply(object).iterator();
             List<Entry> stored = sending.remove();
             cancelWakeUp();

@@ -29,6 +29,7 @@ final class LogMover {
     private final int turn;
     private Duration rest = FIRST_REST;
     private long restedNanos;
+    private int movesWithoutRest;
 
     LogMover(ShardContext context) {
         this.context = context;
@@ -53,7 +54,8 @@ final class LogMover {
             context.chores().after(TICK, this::tick);
             return;
         }
-        context.resume(Futures.allOf(store.probe(chosen), loop.sleep(SECOND_THOUGHT)))
+        context.resume(Futures.allOf(
+                        store.probe(chosen), loop.sleep(SECOND_THOUGHT.multipliedBy(1L << restlessMoves()))))
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         log.moveTo(choose(BucketChoice.SLOW) == chosen ? chosen : log.bucket());
@@ -71,14 +73,21 @@ final class LogMover {
         return BucketChoice.choose(
                 turn,
                 current,
-                store.writeDelay(current).orElse(Duration.ZERO),
+                // A bucket also seems slow if it refuses one kind of upload, as every other then may.
+                log.hasBeenLate() ? store.writeDelay(current).orElse(Duration.ZERO) : Duration.ZERO,
                 loop.nanoTime() - restedNanos >= 0,
                 IntStream.range(0, store.buckets().inUse())
                         .mapToObj(bucket -> store.writeDelay(bucket).orElse(unknown))
                         .toList());
     }
 
+    /** Each shows that the one before did not help, so the next is thought over for twice as long. */
+    private int restlessMoves() {
+        return loop.nanoTime() - restedNanos >= 0 ? 0 : movesWithoutRest;
+    }
+
     private void moved() {
+        movesWithoutRest = restlessMoves() + 1;
         if (loop.nanoTime() - restedNanos > LONGEST_REST.toNanos()) {
             rest = FIRST_REST;
         } else if (log.bucket() == turn % store.buckets().inUse() && rest.compareTo(LONGEST_REST) < 0) {

@@ -59,7 +59,7 @@ final class Stragglers implements SimulatedStore.Observer {
         String epoch = origin.uploadsOfEpoch();
         String folder = key.substring(0, key.lastIndexOf('/') + 1);
         boolean ofTable = key.startsWith(TableFolders.ALL);
-        String uploads = ofTable ? TableFolders.uploadsIn(folder, epoch) : epoch;
+        String uploads = ofTable ? TableFolders.uploadsIn(folder, epoch) : folder;
         boolean slow = world.nowNanos() - request.sentAtNanos() >= graceNanos;
         // A sweep lists the epoch's own prefix first, when it has chosen which folders to list.
         if (deleted.contains(key)

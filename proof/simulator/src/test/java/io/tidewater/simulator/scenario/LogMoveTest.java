@@ -58,6 +58,7 @@ class LogMoveTest {
         assertThat(keysUnder(FIRST.log()))
                 .isEqualTo(story.manifest().fences().stream()
                         .map(story.manifest()::keyAt)
+                        .filter(key -> key.startsWith(FIRST.log()))
                         .toList());
 
         story.pass(120);
