@@ -18,6 +18,9 @@ public interface RowMemory {
         long waitingBytes();
     }
 
+    /** Reports the bucket that the shard's log and packs go to now. */
+    void liesIn(int bucket);
+
     /** Reports the memory of the records that are on their way into the log. */
     void queued(long bytes);
 

@@ -122,7 +122,7 @@ final class Backlog {
 
     private final class Lease implements RowMemory {
         private final String log;
-        private final int bucket;
+        private int bucket;
         private final Map<TabletRef, Long> unmergedByTablet = new HashMap<>();
         private long waiting;
         private long queued;
@@ -138,6 +138,11 @@ final class Backlog {
         Lease(String log) {
             this.log = log;
             this.bucket = store.buckets().numberOf(log).orElseThrow();
+        }
+
+        @Override
+        public void liesIn(int number) {
+            bucket = number;
         }
 
         @Override
@@ -275,7 +280,7 @@ final class Backlog {
 
         /** A bucket that answers may still take its packs more slowly than its rows come. */
         private long mostHeldInAnotherBucket() {
-            long[] held = new long[store.buckets().first()];
+            long[] held = new long[store.buckets().known()];
             for (Lease each : leases) {
                 held[each.bucket] += each.heldBytes();
             }

@@ -91,6 +91,8 @@ public final class Shard {
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
         new LogMover(context).start();
+        leases.rows().liesIn(bucket());
+        context.log().onMove(() -> leases.rows().liesIn(bucket()));
         new TrashCollector(context).start();
         new OrphanSweeper(context).start();
         context.chores().repeat(context.settings().sweepInterval(), context::lookForSuccessor);

@@ -42,7 +42,7 @@ public final class Backpressure {
     public @Nullable String stall() {
         return context.logIsStuck()
                 ? "the store has not taken a write to "
-                        + Keys.logOf(context.manifest().shard()) + " for over "
+                        + context.manifest().folder().log() + " for over "
                         + context.timing().logStall().toMillis() + " ms"
                 : null;
     }
