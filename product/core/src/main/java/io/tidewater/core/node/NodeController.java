@@ -20,7 +20,6 @@ import io.tidewater.core.control.StoreAccess;
 import io.tidewater.core.control.StoreWaits;
 import io.tidewater.core.control.Survey;
 import io.tidewater.core.format.ClusterMap;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -287,12 +286,7 @@ final class NodeController implements Claims.Listener {
         storeWaits.tick(
                 claims.served().stream()
                         .collect(Collectors.groupingBy(
-                                shard -> node.env()
-                                        .store()
-                                        .buckets()
-                                        .numberOf(Keys.logOf(shard.id()))
-                                        .orElseThrow(),
-                                Collectors.mapping(Shard::waitingForStore, Collectors.toList()))),
+                                Shard::bucket, Collectors.mapping(Shard::waitingForStore, Collectors.toList()))),
                 membership.neighbours());
         storeWaits.measureUploads(
                 isAside() || (isPlacer() && !placer.map().aside().isEmpty()));

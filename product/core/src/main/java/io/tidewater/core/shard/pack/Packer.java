@@ -81,7 +81,7 @@ public final class Packer {
         this.pool = pool;
         context.log().onClose(this::endTrimming);
         // A snapshot at the link itself would have to read that back from the slow bucket.
-        context.log().onMove(() -> context.log().barrier(ShardLog.Pace.GATHER));
+        context.log().onMove(() -> context.log().barrier(ShardLog.Pace.GATHER).thenRun(this::pack));
     }
 
     public void start() {
