@@ -4,7 +4,7 @@ import time
 
 from frail import FrailCluster, StoreRequest, behave
 from harness import wait_until
-from repairs import NO_PACKS, TABLE, Writer, create, notes, stop_nodes
+from repairs import NO_PACKS, Writer, create, notes, stop_nodes
 from test_backup import NEW, TWO, VAULT, keys, on_key, serve
 
 

@@ -48,6 +48,11 @@ public record LogFolder(String shard, @Nullable Integer bucket) {
         return log() + Keys.position(position) + LAST;
     }
 
+    /** See {@link Keys#trialBeside}. */
+    public String trial() {
+        return log() + Keys.position(0);
+    }
+
     public String snapshots() {
         return under(Keys.SHARDS) + "snapshots/";
     }

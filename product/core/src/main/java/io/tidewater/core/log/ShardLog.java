@@ -81,6 +81,7 @@ public final class ShardLog {
     private long writesSinceLate = MOST_IN_FLIGHT;
     private long heldBytes;
     private long waitingBytes;
+    private long lastWriteBytes;
     private long readableUntilMillis;
     private long promisedUntilMillis;
     private long sentNanos;
@@ -280,6 +281,15 @@ public final class ShardLog {
         return writesSinceLate < MOST_IN_FLIGHT || waitingForStore().compareTo(LATE) >= 0;
     }
 
+    /** The size of the largest object in flight, or else of the last. */
+    public long writeBytes() {
+        return sending.stream().mapToLong(ShardLog::sizeOf).reduce(lastWriteBytes, Math::max);
+    }
+
+    private static long sizeOf(List<Entry> batch) {
+        return batch.stream().mapToLong(Entry::bytes).sum();
+    }
+
     public TidewaterException moved() {
         return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + state.shard());
     }
@@ -315,7 +325,8 @@ public final class ShardLog {
     }
 
     private boolean isFenceNext() {
-        return next() instanceof Entry next && next.record() instanceof LogRecord.Fence;
+        Entry next = next();
+        return next != null && next.record() instanceof LogRecord.Fence;
     }
 
     private void hold(long moreBytes) {
@@ -421,6 +432,7 @@ public final class ShardLog {
             waitingBytes -= entry.bytes();
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
         } while (next() != null && bytes < MAX_OBJECT_BYTES && !isFenceNext());
+        lastWriteBytes = bytes;
         return batch;
     }
 

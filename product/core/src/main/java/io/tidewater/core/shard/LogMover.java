@@ -1,26 +1,31 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.log.BucketChoice;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Moves a shard's log to the bucket of {@link BucketChoice}, once that choice has lasted. Runs on the loop. */
 final class LogMover {
     private static final Duration TICK = Duration.ofMillis(500);
 
-    /** Time for a hiccup to pass, and for a probe to show that the chosen bucket has become slow too. */
+    /** Time for a hiccup to pass, and for the chosen bucket to become slow too. */
     private static final Duration SECOND_THOUGHT = Duration.ofSeconds(1);
 
     /** A bucket that cannot bear a load looks well without it, so the rest doubles for as long as a log keeps moving. */
     private static final Duration FIRST_REST = Duration.ofSeconds(30);
 
     private static final Duration LONGEST_REST = Duration.ofMinutes(16);
+
+    private static final Duration AFTER_A_FAILED_TRIAL = Duration.ofSeconds(2);
+    private static final int MOST_TRIAL_BYTES = 4 << 20;
 
     private final ShardContext context;
     private final ShardLog log;
@@ -54,14 +59,25 @@ final class LogMover {
             context.chores().after(TICK, this::tick);
             return;
         }
-        context.resume(Futures.allOf(
-                        store.probe(chosen), loop.sleep(SECOND_THOUGHT.multipliedBy(1L << restlessMoves()))))
+        Duration thought = SECOND_THOUGHT.multipliedBy(1L << restlessMoves());
+        tryOut(chosen)
+                .thenCompose(_ -> context.resume(loop.sleep(thought)))
+                .thenCompose(_ -> tryOut(chosen))
                 .whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        log.moveTo(choose(BucketChoice.SLOW) == chosen ? chosen : log.bucket());
+                    if (failure == null && choose(BucketChoice.SLOW) == chosen) {
+                        log.moveTo(chosen);
                     }
-                    context.chores().after(TICK, this::tick);
+                    context.chores().after(failure == null ? TICK : AFTER_A_FAILED_TRIAL, this::tick);
                 });
+    }
+
+    /** Fails unless the bucket is quick with a write like the log's own. A small one would pass even if this node's link were full. */
+    private CompletableFuture<Void> tryOut(int bucket) {
+        LogFolder folder = context.manifest().folder().in(bucket, store.buckets());
+        var zeros = new byte[(int) Math.min(log.writeBytes(), MOST_TRIAL_BYTES)];
+        return context.resume(loop.cancelAfter(BucketChoice.SLOW, store.overwrite(folder.trial(), zeros)))
+                .whenComplete(
+                        (_, _) -> loop.schedule(AFTER_A_FAILED_TRIAL, () -> store.delete(List.of(folder.trial()))));
     }
 
     /** @param unknown what to assume of a bucket that this node has not written to lately */

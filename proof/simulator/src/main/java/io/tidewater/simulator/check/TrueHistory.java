@@ -170,8 +170,8 @@ public final class TrueHistory {
             checkSnapshot(chronicle, request);
         } else {
             checkLogObject(chronicle, request);
-            while (!manifest.isSplit()
-                    && chronicle.log.get(manifest.keyAt(manifest.position() + 1)) instanceof StoreRequest next) {
+            while (!manifest.isSplit() && chronicle.log.containsKey(manifest.keyAt(manifest.position() + 1))) {
+                StoreRequest next = Objects.requireNonNull(chronicle.log.get(manifest.keyAt(manifest.position() + 1)));
                 audit.accept(extend(chronicle, LogObject.decode(next.key(), next.bytes()), next));
             }
         }

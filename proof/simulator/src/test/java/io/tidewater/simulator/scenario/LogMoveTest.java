@@ -206,6 +206,7 @@ class LogMoveTest {
     void aShardThatHasMovedSplitsAndIsClearedAwayFromBothBuckets() {
         moveFrom(0);
         int rows = story.rows();
+        var parent = story.manifest();
 
         story.await(story.client.router().call(new Call.SplitShard(0, SHARD.name())));
         story.checkpoint();
@@ -215,10 +216,9 @@ class LogMoveTest {
 
         assertThat(story.rows()).isEqualTo(rows);
         assertThat(keysUnder(Keys.SHARDS + SHARD + "/"))
-                .filteredOn(key -> key.contains("/snapshots/"))
-                .map(Keys::numberIn)
-                .hasSize(2)
-                .containsOnly(Keys.numberIn(keysUnder(FIRST.snapshots()).getLast()));
+                .filteredOn(key -> !Keys.isMark(key) && !LogFolder.isMarker(key))
+                .filteredOn(key -> parent.fences().stream().map(parent::keyAt).noneMatch(key::equals))
+                .containsExactly(parent.folder().snapshot(parent.position() + 1));
     }
 
     @ParameterizedTest

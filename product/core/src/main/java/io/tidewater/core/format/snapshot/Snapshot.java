@@ -46,8 +46,9 @@ public record Snapshot(
         List<Pack> packs,
         List<Schema> schemas,
         List<SavedTablet> tablets) {
-    public Snapshot {
-        chain = Objects.requireNonNullElse(chain, Chain.UNLINKED);
+    @Override
+    public Chain chain() {
+        return Objects.requireNonNullElse(chain, Chain.UNLINKED);
     }
 
     /** A claim's position, and a hash of what no other claim there would share. */

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard.ingest;
 
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.merge.MergeTrigger;
