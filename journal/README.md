@@ -12,9 +12,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Rows after a takeover](decisions/log/cold-takeover.md) Where does a new owner get its rows? (superseded in part)
 - [The heir follows the log](decisions/log/following-the-log.md) How is a takeover kept short?
+- [Why an owner cannot leave a bucket that is wholly down](decisions/log/leaving-a-dead-bucket.md)
 - [Levels: an envelope names the lowest version that holds its contents](decisions/log/levels.md)
 - [The log holds commands, and applying them decides](decisions/log/log-of-commands.md) Why is a record judged when it is applied?
+- [Modelling the chain of segments, with splits, packs and losses](decisions/log/modelling-segments.md)
 - [What earlier designs teach about retries, abandonment and fences](decisions/log/prior-designs.md) What did Lance and SlateDB learn about retries and fences?
+- [A log as a chain of segments, with several writes in flight](decisions/log/segments.md)
 - [Shards per node](decisions/log/shards-per-node.md) How many logs should a node have?
 - [A log that has lost its end](decisions/log/short-logs.md) How is a log that has lost its end noticed?
 - [Splitting shards](decisions/log/splits.md) How does a shard split under load?
@@ -48,14 +51,18 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The rows since a receipt](decisions/table/rows-since-a-receipt.md) (of an unreleased commit)
 - [Schema drift](decisions/table/schema-drift.md) (of an unreleased commit)
 - [Sealing from the home](decisions/table/sealing-from-the-home.md) (of an unreleased commit)
+- [The rows since a position: stamps in files, and timelines across restores](decisions/table/stamps-and-timelines.md)
 - [A folder for each table, in any bucket](decisions/table/table-folders.md) Where do a table's files lie?
 - [Maintaining 30,000 tables on a request budget](decisions/table/table-maintenance.md) When are files compacted? (superseded in part)
+- [A transaction lives at its table's home, and commits as one append or as staged data files](decisions/table/transactions.md)
 
 ### Membership and placement
 
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
+- [Telling a slow node from a slow cluster, a slow bucket and a busy node](decisions/control/judging-by-waits.md)
 - [Membership at 300 nodes](decisions/control/membership-at-scale.md) Can 300 nodes all ping each other? (superseded)
-- [One rule for placement](decisions/control/offered-load.md) When does a shard move, and who watches whom?
+- [One rule for placement](decisions/control/offered-load.md) When does a shard move, and who watches whom? (superseded in part)
+- [One placer and a stored map, in place of ten judges](decisions/control/one-placer.md)
 - [Placing shards by load](decisions/control/placement.md) How is load evened out? (superseded)
 - [What kept a recovery from ending](decisions/control/recovering.md) What kept a recovery from ending?
 - [A placement that comes to rest](decisions/control/resting-placement.md) (of an unreleased commit)
@@ -69,6 +76,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Object stores
 
 - [The blob service](decisions/store/blob-service.md) How does the stand-in for S3 keep up?
+- [What a node may send to a slow or silent bucket](decisions/store/bounds-for-each-bucket.md)
 - [Hedging and throttling](decisions/store/hedging-and-throttling.md) How are slow and throttled requests handled? (superseded in part)
 - [A node that can read a bucket but not write to it](decisions/store/losing-a-bucket.md) What if one node cannot write to a bucket?
 - [Connections to the store](decisions/store/store-connections.md) How does a node connect to S3?
@@ -153,6 +161,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
+- [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
@@ -166,6 +175,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Reading the code against the specifications](decisions/testing/spec-review.md) Does the code follow the specifications?
 - [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
+- [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
 
 ## Bugs
 
