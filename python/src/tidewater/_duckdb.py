@@ -51,16 +51,15 @@ def relation_of(
         position += item.num_rows
     db = connection or duckdb.default_connection()
     others = pa.Table.from_batches(batches, reading.schema)
-    relation = in_duckdb(others, db)
     if not files:
-        return relation
+        return in_duckdb(others, db)
     # DuckDB holds the table for as long as any relation or view uses it, and so the files last just as long.
     finalize(others, files.clear).atexit = False  # type: ignore[misc]
     with _registering:
         if not db.filesystem_is_registered(_PROTOCOL):
             db.register_filesystem(_FileSystem())
     stored = db.read_parquet(names, hive_partitioning=False).project(", ".join(quoted(reading.schema)))
-    return stored.union(relation if batches else relation.limit(0))
+    return stored.union(in_duckdb(others, db) if batches else db.from_arrow(others).limit(0))
 
 
 def _suits_duckdb(frames: Frames, part: Part) -> bool:
