@@ -1,5 +1,9 @@
 package io.tidewater.lake;
 
+import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.scan.Handover;
+import io.tidewater.lake.scan.Piece;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,6 +87,23 @@ class ScanTest {
 
         table.lake.audit(table.base.metadataKey());
         assertThat(Set.copyOf(table.store.dataReads())).hasSize(11);
+    }
+
+    /** Its URL would give the column away. */
+    @Test
+    void aFileWithAFieldThatTheTableLacksIsNotHandedOver() {
+        var table = new TestTable("id long, place struct<city string>");
+        TableDefinition without = table.definition;
+        table.alter(table.schema().addColumn("place.secret", Type.STRING));
+        table.append(Rows.of(table.schema(), 5, i -> List.of(i, List.of("Oslo", "hidden"))));
+
+        assertThat(firstPiece(table, table.definition)).isInstanceOf(Piece.Stored.class);
+        assertThat(firstPiece(table, without)).isInstanceOf(Piece.Decoded.class);
+    }
+
+    private static Piece firstPiece(TestTable table, TableDefinition as) {
+        return table.lake.scan(as, table.base, List.of(), as.schema().select(List.of("id")), null)
+                .from(0, TestTable.plenty(), Handover.of(Handover.Form.WHOLE_FILES)).next();
     }
 
     @Test

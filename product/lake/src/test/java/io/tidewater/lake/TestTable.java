@@ -210,8 +210,8 @@ final class TestTable {
                 .sum();
     }
 
-    static List<RowBatch> read(TableScan scan, long position) {
-        var plenty = new Allowance() {
+    static Allowance plenty() {
+return new Allowance() {
             @Override
             public void take(long bytes) {}
 
@@ -223,8 +223,11 @@ final class TestTable {
             @Override
             public void give(long bytes) {}
         };
+}
+
+    static List<RowBatch> read(TableScan scan, long position) {
         var batches = new ArrayList<RowBatch>();
-        scan.from(position, plenty, Handover.NONE)
+        scan.from(position, plenty(), Handover.NONE)
                 .forEachRemaining(
                         group -> ((Piece.Decoded) group).rows().forEachRemaining(rows -> batches.add(rows.batch())));
         batches.removeIf(batch -> batch.rowCount() == 0);

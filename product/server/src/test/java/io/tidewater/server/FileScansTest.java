@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.table.TableName;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -134,6 +137,25 @@ class FileScansTest {
                 .singleElement()
                 .matches(reply -> ((Reply.Scanned) reply).rows().length > 10_000);
         assertThat(ways()).isEqualTo(new Ways(0, 10, 0));
+    }
+
+    @Test
+    void aVersionOfOneTableIsNotReadUnderAnothersName() {
+        TableName other = client.createTable("files.other", "id long, padding binary").name();
+
+        assertThatThrownBy(() -> client.async().scans().read(other, PinnedName.idOf(large), ScanRequest.all(), client::await))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NO_SUCH_TABLE);
+    }
+
+    @Test
+    void aLimitMayEndWithinAFile() {
+        var rows = RowBatch.builder(client.createTable("files.long", "id int").schema());
+        IntStream.range(0, 100_000).forEach(rows::addRow);
+        RowBatch written = rows.build();
+        Receipt receipt = add(client, "files.long", written);
+
+        assertThat(client.scan(receipt, ScanRequest.all().withLimit(70_000L)).readAll()).isEqualTo(written.slice(0, 70_000));
+        assertThat(ways().decoded).isZero();
     }
 
     @Test

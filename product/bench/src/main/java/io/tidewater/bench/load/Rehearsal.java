@@ -43,6 +43,8 @@ final class Rehearsal {
         int bursts = Math.clamp((plan.arrivals().size() + plan.jobs().size()) / 50, 5, 30);
         int clients = Math.clamp(plan.arrivals().size() / 10, 1, MAX_CLIENTS_A_BURST);
         var schedule = new Schedule(0, BURST_MICROS, bursts);
+        // A client decodes such reads itself, and filtered ones mostly not.
+        boolean readsWholeTables = real.checkpoints().stream().map(Burst::read).anyMatch(read -> read != null && read.scope().lastMicros() == null);
         return new Workload(
                 real.name(),
                 real.seed(),
@@ -63,7 +65,7 @@ final class Rehearsal {
                         null,
                         new Range(1, 1),
                         null,
-                        new BaseRead(0.1, new Scope(BURST_MICROS, true)),
+                        new BaseRead(0.1, new Scope(readsWholeTables ? null : BURST_MICROS, true)),
                         real.checkpoints().stream()
                                 .map(Burst::commit)
                                 .filter(Objects::nonNull)
