@@ -46,15 +46,19 @@ the large read against 1.8 to 2.4, and 0.15 s more for the small one.
 (median 3.7) against 3.7 to 9.9 (6.9). The job paid 1.6 to 3.4 against 1.4 to 2.8. Most of the rest is the compiler: after 6,000 more reads the nodes paid 1.4 ms and the
 job 1.5, with no hot spot in the profile.
 
-`burst-then-read` with 150 jobs, as deployed, on those three cores together with its load, showed no gain. The two runs of each:
+`burst-then-read` with 150 jobs, as deployed, on those three cores together with its load, showed no gain beyond its noise:
 
 | | p99 until read, ms | nodes' ms for a job, checkpoint included | the load's |
 | --- | --- | --- | --- |
 | `off` | 2,736; 4,948 | 26; 43 | 12; 19 |
-| `store` | 4,194; 5,538 | 24; 34 | 32; 40 |
-REHEARSED
-The load was compiling the Parquet reader during the burst, about 3 core-seconds. Its rehearsal had only filtered reads, which nodes decode. It now
-rehearses whole tables if the workload reads them. A real job in a new JVM pays for that too, but on a machine of its own.
+| `store`, by the JDK's `HttpURLConnection` | 4,194; 5,538 | 24; 34 | 32; 40 |
+| that, with whole tables in the load's rehearsal | 4,522; 4,080 | 9 (a bad baseline); 26 | 38; 36 |
+| `node`, one run | 4,162 | 34 | 21 |
+| **`store`, by Netty**, one run | 3,686 | 22 | 21 |
+
+I took the load's doubled CPU for the compiler, and had it rehearse such reads. That changed nothing. The cause was the few tables over 1 MiB: each client read all the JDK's
+authorities, and used the JDK's TLS for the first time. The store is now read with the client's own sockets and one shared list of authorities. The first way is in the commit "Let clients
+read a table's Parquet files themselves". With shared cores, moving work to the load cannot shorten the wait, so only a full run can judge that.
 
 ## What I got wrong
 

@@ -1,9 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.api.schema.Type;
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.lake.scan.Handover;
-import io.tidewater.lake.scan.Piece;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +7,10 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.scan.Handover;
+import io.tidewater.lake.scan.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -102,8 +102,10 @@ class ScanTest {
     }
 
     private static Piece firstPiece(TestTable table, TableDefinition as) {
-        return table.lake.scan(as, table.base, List.of(), as.schema().select(List.of("id")), null)
-                .from(0, TestTable.plenty(), Handover.of(Handover.Form.WHOLE_FILES)).next();
+        return table.lake
+                .scan(as, table.base, List.of(), as.schema().select(List.of("id")), null)
+                .from(0, TestTable.plenty(), Handover.of(Handover.Form.WHOLE_FILES))
+                .next();
     }
 
     @Test

@@ -211,7 +211,7 @@ final class TestTable {
     }
 
     static Allowance plenty() {
-return new Allowance() {
+        return new Allowance() {
             @Override
             public void take(long bytes) {}
 
@@ -223,7 +223,7 @@ return new Allowance() {
             @Override
             public void give(long bytes) {}
         };
-}
+    }
 
     static List<RowBatch> read(TableScan scan, long position) {
         var batches = new ArrayList<RowBatch>();

@@ -1,17 +1,17 @@
 package io.tidewater.server;
 
-import io.tidewater.api.checkpoint.PinnedName;
-import io.tidewater.api.table.TableName;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.client.Tidewater;
@@ -141,9 +141,11 @@ class FileScansTest {
 
     @Test
     void aVersionOfOneTableIsNotReadUnderAnothersName() {
-        TableName other = client.createTable("files.other", "id long, padding binary").name();
+        TableName other =
+                client.createTable("files.other", "id long, padding binary").name();
 
-        assertThatThrownBy(() -> client.async().scans().read(other, PinnedName.idOf(large), ScanRequest.all(), client::await))
+        assertThatThrownBy(() ->
+                        client.async().scans().read(other, PinnedName.idOf(large), ScanRequest.all(), client::await))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.NO_SUCH_TABLE);
     }
 
@@ -154,7 +156,8 @@ class FileScansTest {
         RowBatch written = rows.build();
         Receipt receipt = add(client, "files.long", written);
 
-        assertThat(client.scan(receipt, ScanRequest.all().withLimit(70_000L)).readAll()).isEqualTo(written.slice(0, 70_000));
+        assertThat(client.scan(receipt, ScanRequest.all().withLimit(70_000L)).readAll())
+                .isEqualTo(written.slice(0, 70_000));
         assertThat(ways().decoded).isZero();
     }
 

@@ -209,8 +209,10 @@ class TokensAndTlsTest {
         assertThat(reader.get("/iceberg/v1/namespaces").text()).contains("web").doesNotContain("ads");
         assertThat(reader.post("/v1/tables/ads.secret/scan", "").status()).isEqualTo(403);
         String scan = quoted("{'calls': [{'op': 'scan_table', 'table': 'TABLE', 'request': {}}]}");
-        assertThat(reader.post("/v1/calls", scan.replace("TABLE", "ads.secret")).text()).contains("forbidden");
-        assertThat(reader.post("/v1/calls", scan.replace("TABLE", "web.clicks")).text()).contains("scanned");
+        assertThat(reader.post("/v1/calls", scan.replace("TABLE", "ads.secret")).text())
+                .contains("forbidden");
+        assertThat(reader.post("/v1/calls", scan.replace("TABLE", "web.clicks")).text())
+                .contains("scanned");
         for (String path : List.of(
                 "/v1/tables/ads.secret",
                 "/v1/tables/ads.absent",

@@ -44,7 +44,9 @@ final class Rehearsal {
         int clients = Math.clamp(plan.arrivals().size() / 10, 1, MAX_CLIENTS_A_BURST);
         var schedule = new Schedule(0, BURST_MICROS, bursts);
         // A client decodes such reads itself, and filtered ones mostly not.
-        boolean readsWholeTables = real.checkpoints().stream().map(Burst::read).anyMatch(read -> read != null && read.scope().lastMicros() == null);
+        boolean readsWholeTables = real.checkpoints().stream()
+                .map(Burst::read)
+                .anyMatch(read -> read != null && read.scope().lastMicros() == null);
         return new Workload(
                 real.name(),
                 real.seed(),

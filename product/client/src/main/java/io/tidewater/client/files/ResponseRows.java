@@ -1,5 +1,6 @@
 package io.tidewater.client.files;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -19,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +32,7 @@ public final class ResponseRows {
     private static final long MOST_BYTES_AHEAD =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int MOST_PARTS_AHEAD = 32;
-    private static final Executor DECODING =
-            Threads.upTo(Runtime.getRuntime().availableProcessors(), "tidewater-decode");
+    private static final Executor DECODING = decodingThreads();
 
     private final ScanStream.Reader frames;
     private final Store store;
@@ -80,6 +83,20 @@ public final class ResponseRows {
                 return next instanceof Batch batch ? batch.rows : null;
             }
         }
+    }
+
+    /** They end when they are idle. The common pool is the application's, which may keep it busy. */
+    private static Executor decodingThreads() {
+        int count = Runtime.getRuntime().availableProcessors();
+        var pool = new ThreadPoolExecutor(
+                count,
+                count,
+                5,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("tidewater-decode", true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /** Only a URL gains by being read early, and one is mostly followed by more. */

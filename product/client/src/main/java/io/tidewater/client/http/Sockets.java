@@ -46,6 +46,10 @@ final class Sockets {
         this.tls = caFile == null ? null : new Tls(caFile);
     }
 
+    void secureWith(Tls other) {
+        tls = other;
+    }
+
     EventLoop loop() {
         return loop;
     }

@@ -8,8 +8,19 @@ import io.netty.handler.ssl.SslHandler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.link.Dialer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +38,33 @@ final class Tls {
             }
             context = builder.build();
         } catch (SSLException | IllegalArgumentException unusable) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "cannot set up TLS: " + unusable.getMessage(), unusable);
+        }
+    }
+
+    private Tls(SslContext context) {
+        this.context = context;
+    }
+
+    /** Trusts the JDK's authorities, and those in these PEM files. */
+    static Tls alsoTrusting(List<Path> files) {
+        try {
+            var usual = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            usual.init((KeyStore) null);
+            var all = new ArrayList<>(List.of(((X509TrustManager) usual.getTrustManagers()[0]).getAcceptedIssuers()));
+            for (Path file : files) {
+                try (InputStream in = Files.newInputStream(file)) {
+                    CertificateFactory.getInstance("X.509")
+                            .generateCertificates(in)
+                            .forEach(each -> all.add((X509Certificate) each));
+                }
+            }
+            return new Tls(SslContextBuilder.forClient()
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .trustManager(all)
+                    .build());
+        } catch (IOException | GeneralSecurityException unusable) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "cannot set up TLS: " + unusable.getMessage(), unusable);
         }
