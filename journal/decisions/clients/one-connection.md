@@ -1,5 +1,7 @@
 # One connection, with a reply for each call
 
+Appends are now relayed, and a late connection is kept: see [a-job-has-one-connection.md](a-job-has-one-connection.md).
+
 *Why one WebSocket, with credits and a reply for each call?*
 
 [The connection](../../../docs/connection.md) says what was built. This says why, and what each part was worth.

@@ -49,6 +49,7 @@ class Nodes:
         self.gone: set[str] = set()
         self.connected: set[str] = set()
         self.silent: set[str] = set()
+        # Those that were slow when last heard.
         self.slow: set[str] = set()
         # Those that have said hello, silent or not.
         self.established: set[str] = set()
@@ -62,12 +63,16 @@ class Nodes:
         self._favourite = ""
         # Pays for each dial that is made while another connection is open.
         self._dials = Ration(3, 20)
-        # The dials that are neither answered nor late, and whether each was paid for.
-        self._dialling: dict[str, bool] = {}
+        # The dials that are neither answered nor late.
+        self._dialling: set[str] = set()
+        # Those that are given back if they are turned away, which costs no handshake. One that the client drops is not.
+        self._returnable: set[str] = set()
         # The seeds at which a node of another name has answered: load balancers, or second names.
         self._doors: set[str] = set()
         self._reached_a_node = False
         self._nodes_missed = 0
+        # Since all was last well, a node has been slow, or has been heard again after a silence.
+        self._lateness = False
 
     @property
     def has_few_seeds(self) -> bool:
@@ -101,17 +106,23 @@ class Nodes:
     def contacting(self, address: str) -> None:
         """Something is sent to the address, which dials it unless it is open."""
         if not self.is_open(address):
-            self._dialling[address] = self.has_any_open and self._dials.take()
+            self._returnable.discard(address)
+            if self.has_any_open and self._dials.take():
+                self._returnable.add(address)
+            self._dialling.add(address)
 
     def changed(self, address: str, health: Health) -> None:
         """A new connection was made for a reason, so it becomes the relay."""
-        for state in (self.connected, self.silent, self.slow):
+        is_back = health is Health.UP and address in self.silent and address in self.established
+        self._lateness |= is_back or health is Health.SLOW
+        for state in (self.connected, self.silent):
             state.discard(address)
+        if health is not Health.SILENT:
+            self.slow.discard(address)
         if health is Health.SILENT:
             self.silent.add(address)
-            self._nodes_missed += address in self._dialling and address in self.live
         elif health is Health.CLOSED:
-            self._closed(address)
+            self.established.discard(address)
         else:
             self.connected.add(address)
             self.shortcuts.discard(address)
@@ -121,26 +132,27 @@ class Nodes:
             if address not in self.established:
                 self.established.add(address)
                 self._favourite, self._nodes_missed = address, 0
-        self._dialling.pop(address, None)
+        self._end_dial(address)
+        if self.is_open(address):
+            self._returnable.discard(address)
 
-    def _closed(self, address: str) -> None:
-        """A dial that is turned away at once has cost no handshake."""
-        self.established.discard(address)
-        self._nodes_missed += address in self._dialling and address in self.live
-        if self._dialling.pop(address, False):
-            self._dials.give_back()
+    def _end_dial(self, address: str) -> None:
+        self._nodes_missed += address in self._dialling and address not in self.established and address in self.live
+        self._dialling.discard(address)
 
     def answered(self, address: str) -> None:
         """Only a reply clears a node's failures, or one that greets and then drops each call would get no pause."""
         self.ever_answered = True
-        self._dialling.pop(address, None)
+        self._dialling.discard(address)
         del self._failures_in_a_row[address]
         self._refusing.discard(address)
 
     def failed(self, address: str, fault: TidewaterError) -> int:
         """Returns how many times in a row the node has now failed."""
-        if address in self._dialling:
-            self._closed(address)
+        self._end_dial(address)
+        if address in self._returnable:
+            self._returnable.remove(address)
+            self._dials.give_back()
         self.last_fault = fault.message
         self._failures_in_a_row[address] += 1
         return self._failures_in_a_row[address]
@@ -167,6 +179,7 @@ class Nodes:
 
     def choose(self) -> str:
         if self._risk(self._favourite) == 0:
+            self._lateness = self._lateness and not self._dials.is_full
             return self._favourite
         return self.choose_except(set()) or self.seeds[0]
 
@@ -194,8 +207,9 @@ class Nodes:
         return chosen
 
     def _may_dial(self) -> bool:
-        """A client that is still heard leaves most of its dials for the time when it is not."""
-        return not self.has_any_open or (self._dials.is_full if self.connected else self._dials.has_any)
+        """Most dials are kept for a sudden silence. After lateness, a silence is probably only more of it."""
+        urgent = not self.established or not (self.connected or self._lateness)
+        return not self.has_any_open or (self._dials.has_any if urgent else self._dials.is_full)
 
     def _add_names_of(self, door: str, candidates: set[str]) -> None:
         for number in range(1, _NAMES_OF_A_DOOR):

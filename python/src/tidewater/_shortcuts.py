@@ -59,6 +59,8 @@ class Shortcuts:
         """Returns what ends when the dial has, if one is made."""
         self._dialled_at = {each: then for each, then in self._dialled_at.items() if now() - then < _AGAIN_AFTER_S}
         nodes = self._nodes
+        if nodes.slow and not self._dials.is_full:
+            return None
         if nodes.is_open(owner) or owner in nodes.gone or owner in self._dialled_at or not self._dials.take():
             return None
         self._dialled_at[owner] = now()

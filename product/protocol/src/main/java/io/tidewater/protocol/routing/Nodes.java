@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +30,11 @@ final class Nodes {
     /** The seeds at which a node of another name has answered: load balancers, or second names. */
     private final Set<String> doors = new LinkedHashSet<>();
 
-    /** The dials that are neither answered nor late, and whether each was paid for. */
-    private final Map<String, Boolean> dialling = new LinkedHashMap<>();
+    /** The dials that are neither answered nor late. */
+    private final Set<String> dialling = new LinkedHashSet<>();
+
+    /** The dials that are given back if they are turned away, which costs no handshake. One that the client drops is not. */
+    private final Set<String> returnable = new HashSet<>();
 
     /** Owners that are being dialled in the background, for which no call waits. */
     private final Set<String> shortcuts = new HashSet<>();
@@ -40,7 +42,9 @@ final class Nodes {
     /** Those that have said hello, silent or not. */
     private final Set<String> established = new HashSet<>();
 
+    /** Those that were slow when last heard. */
     private final Set<String> slow = new HashSet<>();
+
     private final Set<String> connected = new LinkedHashSet<>();
     private final Set<String> silent = new LinkedHashSet<>();
     private final Map<String, Integer> failuresInARow = new HashMap<>();
@@ -51,6 +55,10 @@ final class Nodes {
     private boolean everAnswered;
     private boolean reachedANode;
     private int nodesMissed;
+
+    /** Since all was last well, a node has been slow, or has been heard again after a silence. */
+    private boolean lateness;
+
     private String lastFault = "";
 
     Nodes(List<String> seeds, @Nullable Ration dials) {
@@ -110,7 +118,11 @@ final class Nodes {
     /** Something is sent to the address, which dials it unless it is open. */
     void contacting(String address) {
         if (!isOpen(address)) {
-            dialling.put(address, dials != null && hasAnyOpen() && dials.take());
+            returnable.remove(address);
+            if (dials != null && hasAnyOpen() && dials.take()) {
+                returnable.add(address);
+            }
+            dialling.add(address);
         }
     }
 
@@ -124,9 +136,13 @@ final class Nodes {
 
     /** A new connection was made for a reason, so it becomes the relay. */
     void changed(String address, Health health) {
+        lateness |= health == Health.SLOW
+                || (health == Health.UP && silent.contains(address) && established.contains(address));
         connected.remove(address);
         silent.remove(address);
-        slow.remove(address);
+        if (health != Health.SILENT) {
+            slow.remove(address);
+        }
         switch (health) {
             case UP, SLOW -> {
                 connected.add(address);
@@ -141,27 +157,18 @@ final class Nodes {
                 }
             }
             case SILENT -> silent.add(address);
-            case BROKEN, UNREACHED -> closed(address);
+            case BROKEN, UNREACHED -> established.remove(address);
         }
-        if (dialling.remove(address) != null && health == Health.SILENT) {
-            missed(address);
-        }
-    }
-
-    /** A dial that is turned away at once has cost no handshake. */
-    private void closed(String address) {
-        established.remove(address);
-        Boolean paid = dialling.remove(address);
-        if (paid != null) {
-            missed(address);
-            if (paid && dials != null) {
-                dials.giveBack();
-            }
+        endDial(address);
+        if (isOpen(address)) {
+            returnable.remove(address);
         }
     }
 
-    private void missed(String address) {
-        nodesMissed += live.contains(address) ? 1 : 0;
+    private void endDial(String address) {
+        if (dialling.remove(address) && !established.contains(address) && live.contains(address)) {
+            nodesMissed++;
+        }
     }
 
     /** Only a reply clears a node's failures, or one that greets and then drops each call would get no pause. */
@@ -174,8 +181,9 @@ final class Nodes {
 
     /** Returns how many times in a row the node has now failed. */
     int failed(String address, TidewaterException fault) {
-        if (dialling.containsKey(address)) {
-            closed(address);
+        endDial(address);
+        if (returnable.remove(address) && dials != null) {
+            dials.giveBack();
         }
         lastFault = String.valueOf(fault.getMessage());
         return failuresInARow.merge(address, 1, Integer::sum);
@@ -206,7 +214,7 @@ final class Nodes {
     boolean isOpen(String address) {
         return established.contains(address)
                 || silent.contains(address)
-                || dialling.containsKey(address)
+                || dialling.contains(address)
                 || shortcuts.contains(address);
     }
 
@@ -222,6 +230,10 @@ final class Nodes {
     /** The connections that cannot free a stuck call. Through a load balancer each has two names, so none is a new one. */
     Set<String> exhausted() {
         return isBehindDoors() ? established : slow;
+    }
+
+    boolean isAnySlow() {
+        return !slow.isEmpty();
     }
 
     boolean isLate(String address) {
@@ -247,10 +259,11 @@ final class Nodes {
     @Nullable
     String choose(Set<String> avoided, RandomGenerator random) {
         if (favourite != null && avoided.isEmpty() && risk(favourite) == 0) {
+            lateness = lateness && dials != null && !dials.isFull();
             return favourite;
         }
         var candidates = new LinkedHashSet<>(connected);
-        candidates.addAll(dialling.keySet());
+        candidates.addAll(dialling);
         candidates.addAll(silent);
         if (mayDial()) {
             candidates.addAll(live);
@@ -274,9 +287,10 @@ final class Nodes {
         return chosen;
     }
 
-    /** A client that is still heard leaves most of its dials for the time when it is not. */
+    /** Most dials are kept for a sudden silence. After lateness, a silence is probably only more of it. */
     private boolean mayDial() {
-        return dials == null || !hasAnyOpen() || (connected.isEmpty() ? dials.hasAny() : dials.isFull());
+        boolean urgent = established.isEmpty() || (connected.isEmpty() && !lateness);
+        return dials == null || !hasAnyOpen() || (urgent ? dials.hasAny() : dials.isFull());
     }
 
     private void addNamesOf(String door, Set<String> candidates) {
@@ -296,7 +310,7 @@ final class Nodes {
             return TROUBLED + failures;
         } else if (connected.contains(address)) {
             return slow.contains(address) ? 1 : 0;
-        } else if (dialling.containsKey(address) && (failures == 0 || isBehindDoors())) {
+        } else if (dialling.contains(address) && (failures == 0 || isBehindDoors())) {
             return 2;
         } else if (isBehindDoors()) {
             return doors.contains(Transport.addressOf(address))

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shortcuts {
     /** A second of this costs a relay about as much as a handshake costs the owner. */
-    private static final long LARGE_BYTES_A_SECOND = Long.getLong("tidewater.straight-from", 256 << 10);
+    private static final long LARGE_BYTES_A_SECOND = 256 << 10;
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long AGAIN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -75,7 +75,8 @@ final class Shortcuts {
     CompletableFuture<?> dial(String owner) {
         long now = scheduler.nanoTime();
         dialledNanos.values().removeIf(then -> now - then >= AGAIN_AFTER_NANOS);
-        if (nodes.isOpen(owner) || nodes.isGone(owner) || dialledNanos.containsKey(owner) || !dials.take()) {
+        boolean thrifty = nodes.isAnySlow() && !dials.isFull();
+        if (thrifty || nodes.isOpen(owner) || nodes.isGone(owner) || dialledNanos.containsKey(owner) || !dials.take()) {
             return Futures.done();
         }
         dialledNanos.put(owner, now);

@@ -2,6 +2,9 @@ package io.tidewater.protocol.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.client.routing.Transport;
+import io.tidewater.client.routing.Transport.Health;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -30,5 +33,21 @@ class NodesTest {
                         .limit(1000)
                         .distinct())
                 .hasSize(30);
+    }
+
+    @Test
+    void aDialThatIsRefusedIsGivenBackButNotOneThatTheClientDrops() {
+        var nodes = new Nodes(List.of("a", "b", "c"), new Ration(3, Duration.ofSeconds(20), () -> 0));
+        var random = new Random(1);
+        nodes.changed("a", Health.SLOW);
+
+        nodes.contacting("b");
+        nodes.changed("b", Health.UNREACHED);
+        nodes.failed("b", new Transport.ConnectionRefused("b"));
+        assertThat(nodes.choose(Set.of("a"), random)).isEqualTo("c");
+
+        nodes.contacting("c");
+        nodes.changed("c", Health.UNREACHED);
+        assertThat(nodes.choose(Set.of("a"), random)).isNull();
     }
 }

@@ -20,6 +20,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.server.threads.Priority;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -72,8 +74,14 @@ final class PortTls implements AutoCloseable {
         certificate = chain[0];
         requirePair(key, certificate);
         older = build(SslContextBuilder.forServer(key, chain), "TLSv1.2");
+        // Below appends, so that new connections cannot make the old ones so late that their clients dial too.
+        ThreadFactory named = Thread.ofPlatform().name("handshake-", 0).daemon().factory();
         signers = Executors.newFixedThreadPool(
-                threads, Thread.ofPlatform().name("handshake-", 0).daemon().factory());
+                threads,
+                task -> named.newThread(() -> {
+                    Priority.BELOW_APPENDS.applyToThisThread();
+                    task.run();
+                }));
         // The signer's library takes a while to load, in which the node can join its cluster.
         current = CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers);
         queue = new HandshakeQueue(signers, System::nanoTime);

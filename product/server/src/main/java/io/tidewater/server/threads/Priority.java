@@ -17,7 +17,7 @@ public enum Priority {
         this.niceness = niceness;
     }
 
-    void applyToThisThread() {
+    public void applyToThisThread() {
         if (niceness != 0) {
             KernelThreads.setNiceness(KernelThreads.CALLER, niceness);
         }

@@ -31,7 +31,7 @@ final class Door {
     Door(World world, Host node, Hardware hardware) {
         this.world = world;
         this.limit = hardware.connections();
-        this.signers = node.pool(hardware.cores(), Priority.NORMAL, () -> Duration.ZERO);
+        this.signers = node.pool(hardware.cores(), Priority.BELOW_APPENDS, () -> Duration.ZERO);
     }
 
     /** Runs a task once the handshakes that are waiting now have had their turns. */
@@ -96,8 +96,12 @@ final class Door {
         handshakes.add(new Handshake(connection, world.nowNanos()));
         signers.execute(() -> {
             boolean isLong = world.nowNanos() - handshakes.getFirst().sinceNanos > LONG_WAIT.toNanos();
-            world.spend(Cost.HANDSHAKE, 1);
-            (isLong ? handshakes.removeLast() : handshakes.removeFirst()).connection.greet();
+            Connection next = (isLong ? handshakes.removeLast() : handshakes.removeFirst()).connection;
+            // Nothing is signed for a client that has gone.
+            if (!next.isFromClient() || accepted.contains(next)) {
+                world.spend(Cost.HANDSHAKE, 1);
+            }
+            next.greet();
         });
     }
 }
