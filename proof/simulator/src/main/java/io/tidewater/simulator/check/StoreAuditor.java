@@ -64,7 +64,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
     public void deleted(Host sender, String key) {
         history.shardOf(key).ifPresent(shard -> {
             history.checkRecoverable(shard);
-            history.checkMarked(shard, key);
+            history.checkDeletion(shard, key);
         });
         keysInUse.forEach((table, keys) -> {
             if (keys.contains(key)) {

@@ -318,10 +318,15 @@ public final class TrueHistory {
         return chronicleOf(shard).manifest.keyAt(position);
     }
 
-    /** Rule R4: whoever meets a hole must find the reason in the same folder. */
-    void checkMarked(ShardId shard, String deleted) {
+    /** Rules R3 and R4: no fence goes, and whoever meets a hole must find the reason in the same folder. */
+    void checkDeletion(ShardId shard, String deleted) {
         if (Keys.isInALog(deleted)) {
             LogPlace place = LogPlace.of(deleted);
+            Chronicle chronicle = chronicleOf(shard);
+            Manifest manifest = chronicle.manifest;
+            if (place.position() > chronicle.origin && manifest.chain().kept(manifest.fences()).contains(place)) {
+                throw Promise.LostClaimCommitsNothing.broken("the fence at " + deleted + " was deleted");
+            }
             LogFolder folder = place.segment().folderOf(shard.name());
             String later = objects.higherKey(folder.snapshotsAfter(place.position()));
             if (later == null || !later.startsWith(folder.snapshots())) {
