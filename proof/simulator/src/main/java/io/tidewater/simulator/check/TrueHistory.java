@@ -324,7 +324,8 @@ public final class TrueHistory {
             LogPlace place = LogPlace.of(deleted);
             Chronicle chronicle = chronicleOf(shard);
             Manifest manifest = chronicle.manifest;
-            if (place.position() > chronicle.origin && manifest.chain().kept(manifest.fences()).contains(place)) {
+            if (place.position() > chronicle.origin
+                    && manifest.chain().kept(manifest.fences()).contains(place)) {
                 throw Promise.LostClaimCommitsNothing.broken("the fence at " + deleted + " was deleted");
             }
             LogFolder folder = place.segment().folderOf(shard.name());
