@@ -254,7 +254,7 @@ def test_a_batch_past_the_limit_is_divided_unless_it_must_be_atomic() -> None:
 def test_many_small_rows_are_divided_into_batches_of_a_few_megabytes() -> None:
     rows = pa.table({"url": pa.repeat("/home", 4_000_000)})
 
-    sizes = [len(part) for part, *_, _ in encode(rows, divisible=True)]
+    sizes = [len(part) for part, *_ in encode(rows, divisible=True)]
 
     assert 2 << 20 < min(sizes) <= max(sizes) <= 4 << 20
 
