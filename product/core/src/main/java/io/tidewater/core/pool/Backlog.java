@@ -43,6 +43,15 @@ final class Backlog {
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
+    /** A round of packs frees so much at once that nobody waits for a while, though the flood is still there. */
+    private static final Duration FLOOD_LINGERS = Duration.ofSeconds(10);
+
+    /** Rows on their way fill the sockets ahead of quiet tables' appends, so freed memory is granted a part at a time. */
+    private static final double WEIGHT_OF_COMING = 4;
+
+    /** Or rows that are stuck on their way would keep quiet tables out too. */
+    private static final double MOST_FOR_COMING = 1 / 4.0;
+
     private record Ranked(RowMemory.Line line, double greed) {}
 
     private final Scheduler loop;
@@ -58,13 +67,16 @@ final class Backlog {
     private final Map<TableName, Long> unmergedByTable = new HashMap<>();
 
     private long memoryBytes;
+    private long comingBytes;
     private long unmergedBytes;
+    private long floodedUntilNanos;
     private boolean lookDue;
     private volatile boolean wanted;
 
     Backlog(Settings settings, ObjectStore store, Scheduler loop, BooleanSupplier hasCheckpoints) {
         this.hasCheckpoints = hasCheckpoints;
         this.loop = loop;
+        this.floodedUntilNanos = loop.nanoTime();
         this.appetites = new Appetites(settings.memoryBytes() / 16);
         this.settings = settings;
         this.store = store;
@@ -95,12 +107,19 @@ final class Backlog {
         return memoryBytes > settings.memoryBytes() / 2;
     }
 
+    private boolean isFlooded() {
+        return loop.nanoTime() - floodedUntilNanos < 0;
+    }
+
     private double greedOf(TableName table, long waitingBytes) {
         return appetites.greedOf(table, (double) waitingBytes / Turn.BYTES);
     }
 
     private void lookSoon() {
-        wanted = memoryBytes > (1 - MOST_LEFT_FREE) * settings.memoryBytes() || !lines.isEmpty();
+        if (!lines.isEmpty()) {
+            floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
+        }
+        wanted = memoryBytes > (1 - MOST_LEFT_FREE) * settings.memoryBytes() || isFlooded();
         if (!lookDue && !lines.isEmpty()) {
             lookDue = true;
             loop.schedule(BETWEEN_LOOKS, this::giveTurns);
@@ -176,6 +195,7 @@ final class Backlog {
         @Override
         public void countWaiting(long moreBytes) {
             waiting += moreBytes;
+            comingBytes += moreBytes;
             memoryBytes += moreBytes;
         }
 
@@ -227,6 +247,7 @@ final class Backlog {
             survey();
             double free = fractionFree();
             double most = hasCheckpoints.getAsBoolean() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
+            most += Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / settings.memoryBytes());
             return !stranded && free >= 0 && free < most * greedOf(table, waitingBytes);
         }
 
