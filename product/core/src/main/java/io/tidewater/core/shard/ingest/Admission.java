@@ -44,6 +44,10 @@ public final class Admission {
     private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
 
     private static final Duration BEFORE_PROVING_CLAIM = Duration.ofSeconds(1);
+
+    /** A tablet that wants no more than this is no part of a crowd. */
+    private static final int FEW_BYTES = Turn.BYTES / 8;
+
     private static final Reply LET_IN = new Reply.Done();
     private static final String AT_THE_PORT = "other calls leave no room in the node (request-memory)";
 
@@ -160,6 +164,7 @@ public final class Admission {
         final BooleanSupplier hasLeft;
         final long sinceNanos = now();
         final CompletableFuture<Reply> outcome = Futures.pending();
+        Runnable endPromise = () -> {};
 
         Waiter(String stream, int bytes, boolean isAsk, BooleanSupplier hasLeft) {
             this.stream = stream;
@@ -252,7 +257,7 @@ public final class Admission {
             }
             refusing = false;
             movedNanos = now();
-            if (promisedBytes > memory.mostForATablet()) {
+            if (promisedBytes > memory.mostForATablet() || (promisedBytes + waitingBytes > FEW_BYTES && memory.isCrowded())) {
                 return false;
             }
             var turn = waiting.firstEntry();
@@ -286,7 +291,8 @@ public final class Admission {
             memory.letIn(table(), waiter.bytes);
             if (waiter.isAsk) {
                 waiter.addTo(promised);
-                promise(waiter.bytes);
+                promisedBytes += waiter.bytes;
+                waiter.endPromise = memory.promise(waiter.bytes);
             } else {
                 lastLetIn = ++letIn;
             }
@@ -301,7 +307,7 @@ public final class Admission {
             }
             Waiter ask = granted.getFirst();
             ask.removeFrom(promised);
-            promise(-ask.bytes);
+            endPromise(ask);
             load.countedAlready(ask.bytes);
             if (bytes > ask.bytes) {
                 memory.letIn(table(), bytes - ask.bytes);
@@ -319,7 +325,7 @@ public final class Admission {
         void withdraw(Waiter ask) {
             boolean granted = ask.removeFrom(promised);
             if (granted) {
-                promise(-ask.bytes);
+                endPromise(ask);
             }
             // After a long wait its client is about to ask again, and the table is as stuck as before.
             if ((granted || leave(ask)) && ask.hasWaitedLong()) {
@@ -348,9 +354,9 @@ public final class Admission {
             return all;
         }
 
-        private void promise(long moreBytes) {
-            promisedBytes += moreBytes;
-            memory.countWaiting(moreBytes);
+        private void endPromise(Waiter ask) {
+            promisedBytes -= ask.bytes;
+            ask.endPromise.run();
         }
 
         void forgetIfIdle() {
