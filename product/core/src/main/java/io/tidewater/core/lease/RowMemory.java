@@ -52,12 +52,6 @@ public interface RowMemory {
     /** Counts an append against its table's share. */
     void letIn(TableName table, int rowBytes);
 
-    /** Sets memory aside for rows that have been granted. Gives what to run once they have come, or never will. */
-    Runnable promise(int rowBytes);
-
-    /** Whether so many rows are on their way that more would delay other tables' calls. */
-    boolean isCrowded();
-
     /** Gives the line turns, among those of all shards, until it is empty. */
     void await(Line line);
 

@@ -1,6 +1,5 @@
 package io.tidewater.core.pool;
 
-import java.util.SequencedSet;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.Keys;
@@ -47,16 +46,18 @@ final class Backlog {
     /** A round of packs frees so much at once that nobody waits for a while, though the flood is still there. */
     private static final Duration FLOOD_LINGERS = Duration.ofSeconds(10);
 
-    /** A flood may have this fraction of the memory on its way, which a node reads in well under a second. */
-    private static final int ARRIVING_DIVISOR = 48;
+    /** Rows on their way fill the sockets ahead of quiet tables' appends, so freed memory is granted a part at a time. */
+    private static final double WEIGHT_OF_COMING = 4;
+
+    /** Or rows that are stuck on their way would keep quiet tables out too. */
+    private static final double MOST_FOR_COMING = 1 / 4.0;
 
     private record Ranked(RowMemory.Line line, double greed) {}
 
     private final Scheduler loop;
     private final BooleanSupplier hasCheckpoints;
     private final Appetites appetites;
-    private final Arrivals arrivals;
-    private final SequencedSet<RowMemory.Line> lines = new LinkedHashSet<>();
+    private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
     private final ObjectStore store;
     private final Duration logStall;
@@ -66,16 +67,15 @@ final class Backlog {
     private final Map<TableName, Long> unmergedByTable = new HashMap<>();
 
     private long memoryBytes;
+    private long comingBytes;
     private long unmergedBytes;
     private long floodedUntilNanos;
     private boolean lookDue;
-    private boolean givingTurns;
     private volatile boolean wanted;
 
     Backlog(Settings settings, ObjectStore store, Scheduler loop, BooleanSupplier hasCheckpoints) {
         this.hasCheckpoints = hasCheckpoints;
         this.loop = loop;
-        this.arrivals = new Arrivals(loop);
         this.floodedUntilNanos = loop.nanoTime();
         this.appetites = new Appetites(settings.memoryBytes() / 16);
         this.settings = settings;
@@ -132,12 +132,9 @@ final class Backlog {
                 .map(line -> new Ranked(line, greedOf(line.table(), line.waitingBytes())))
                 .sorted(Comparator.comparingDouble(Ranked::greed))
                 .collect(Collectors.toCollection(ArrayList::new));
-        givingTurns = true;
         while (!moving.isEmpty()) {
             moving.removeIf(next -> !next.line().takeTurn());
-            moving.forEach(served -> lines.addLast(served.line()));
         }
-        givingTurns = false;
         lines.removeIf(RowMemory.Line::isEmpty);
         lookSoon();
     }
@@ -198,6 +195,7 @@ final class Backlog {
         @Override
         public void countWaiting(long moreBytes) {
             waiting += moreBytes;
+            comingBytes += moreBytes;
             memoryBytes += moreBytes;
         }
 
@@ -249,6 +247,7 @@ final class Backlog {
             survey();
             double free = fractionFree();
             double most = hasCheckpoints.getAsBoolean() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
+            most += Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / settings.memoryBytes());
             return !stranded && free >= 0 && free < most * greedOf(table, waitingBytes);
         }
 
@@ -258,22 +257,6 @@ final class Backlog {
             if (isShort()) {
                 appetites.add(table, Turn.costOf(rowBytes));
             }
-        }
-
-        @Override
-        public Runnable promise(int rowBytes) {
-            countWaiting(rowBytes);
-            Runnable arrived = arrivals.expect(rowBytes);
-            return () -> {
-                countWaiting(-rowBytes);
-                arrived.run();
-            };
-        }
-
-        /** Half is kept for the lines that wait, or newcomers would take all that comes free between two looks. */
-        @Override
-        public boolean isCrowded() {
-            return arrivals.bytes() * (givingTurns ? 1 : 2) > settings.memoryBytes() / ARRIVING_DIVISOR;
         }
 
         @Override

@@ -44,10 +44,6 @@ public final class Admission {
     private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
 
     private static final Duration BEFORE_PROVING_CLAIM = Duration.ofSeconds(1);
-
-    /** A tablet that wants no more than this is no part of a crowd. */
-    private static final int FEW_BYTES = Turn.BYTES / 8;
-
     private static final Reply LET_IN = new Reply.Done();
     private static final String AT_THE_PORT = "other calls leave no room in the node (request-memory)";
 
@@ -164,7 +160,6 @@ public final class Admission {
         final BooleanSupplier hasLeft;
         final long sinceNanos = now();
         final CompletableFuture<Reply> outcome = Futures.pending();
-        Runnable endPromise = () -> {};
 
         Waiter(String stream, int bytes, boolean isAsk, BooleanSupplier hasLeft) {
             this.stream = stream;
@@ -257,7 +252,7 @@ public final class Admission {
             }
             refusing = false;
             movedNanos = now();
-            if (promisedBytes > memory.mostForATablet() || (promisedBytes + waitingBytes > FEW_BYTES && memory.isCrowded())) {
+            if (promisedBytes > memory.mostForATablet()) {
                 return false;
             }
             var turn = waiting.firstEntry();
@@ -291,8 +286,7 @@ public final class Admission {
             memory.letIn(table(), waiter.bytes);
             if (waiter.isAsk) {
                 waiter.addTo(promised);
-                promisedBytes += waiter.bytes;
-                waiter.endPromise = memory.promise(waiter.bytes);
+                promise(waiter.bytes);
             } else {
                 lastLetIn = ++letIn;
             }
@@ -307,7 +301,7 @@ public final class Admission {
             }
             Waiter ask = granted.getFirst();
             ask.removeFrom(promised);
-            endPromise(ask);
+            promise(-ask.bytes);
             load.countedAlready(ask.bytes);
             if (bytes > ask.bytes) {
                 memory.letIn(table(), bytes - ask.bytes);
@@ -325,7 +319,7 @@ public final class Admission {
         void withdraw(Waiter ask) {
             boolean granted = ask.removeFrom(promised);
             if (granted) {
-                endPromise(ask);
+                promise(-ask.bytes);
             }
             // After a long wait its client is about to ask again, and the table is as stuck as before.
             if ((granted || leave(ask)) && ask.hasWaitedLong()) {
@@ -354,9 +348,9 @@ public final class Admission {
             return all;
         }
 
-        private void endPromise(Waiter ask) {
-            promisedBytes -= ask.bytes;
-            ask.endPromise.run();
+        private void promise(long moreBytes) {
+            promisedBytes += moreBytes;
+            memory.countWaiting(moreBytes);
         }
 
         void forgetIfIdle() {
