@@ -46,4 +46,26 @@ The simulator's overload at twice the capacity, one seed, before relaying. The c
 | packs are due after checkpoints until three quarters are full | 2,145 | 1.6 | 5.4 |
 | the greediest table stops at half during checkpoints | 2,167 | 1.6 | 5.3 |
 
-The first row's four parts went in together, and are not separated.
+The first row's four parts went in together, and are not separated. With relaying, where the calm burst takes 2.5 s:
+
+| build | batches a second | others' append p99, s | their burst, s |
+| --- | --- | --- | --- |
+| allowances that start at 16 KiB, on nodes' links too | 1,895 | 4.4 | 6.8 |
+| at 32 KiB and 512 KiB, and priority from five eighths | 2,013 | 2.1 | 5.3 |
+| priority stays for 10 s after the last wait | 2,026 | 2.8 | 5.1 |
+| rows on their way weigh on what a greedy table must leave free | 1,994 | 2.0 | 4.0 |
+| in place of that, a fixed bound on them. It lost: "Bound the rows that are on their way to a node" | 1,986 | 2.0 | 6.1 |
+| the weighing again, with the segmented log | 1,988 | 2.1 | 5.6 |
+
+The last row shows that a second either way is noise, so the later steps are not proven by this table.
+
+Real nodes, in `overload-twice`: two on one core, offered 210,000 rows a second. Four on two cores had stored 205,000 at most before. Single runs, on a crowded machine. None refused an append.
+
+| build | rows a second | back in, s | others' append p99, s | their burst; the calm one, s |
+| --- | --- | --- | --- | --- |
+| the first, without relaying | 184,000 | 6 | 2.8 | 4.9; 2.3 |
+| as kept, but for the segmented log | 179,000 | 4 | 3.4 | 1.9; 2.3 |
+| with the fixed bound | 185,000 | 4 | 3.1 | 2.9; 1.6 |
+
+In the last two the p99 is about 0.4 s from the flood's tenth second on. Before that the placer moved four shards, from one flooded node to the other.
+With four nodes on four cores it is the load generator that saturates: nodes then stored 315,000 rows a second, and others waited 15 to 21 s.

@@ -150,7 +150,7 @@ class GreedyClientsTest {
     }
 
     /** Tasks run on the calling thread, and every timer is due at the next second. */
-    private static final class Clock implements Scheduler {
+    static final class Clock implements Scheduler {
         private final List<Runnable> timers = new ArrayList<>();
         private long nanos;
 

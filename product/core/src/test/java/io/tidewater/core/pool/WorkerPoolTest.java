@@ -291,7 +291,7 @@ class WorkerPoolTest {
         }
     }
 
-    private static final class Loop implements Scheduler {
+    static final class Loop implements Scheduler {
         final Deque<Runnable> tasks = new ArrayDeque<>();
         final List<Runnable> timers = new ArrayList<>();
         long nanos;

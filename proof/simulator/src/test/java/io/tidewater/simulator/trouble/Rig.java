@@ -159,7 +159,7 @@ final class Rig {
     }
 
     /** A process that ends leaves its counts to the coverage. */
-    private long count(Counters.Count what) {
+    long count(Counters.Count what) {
         return world.coverage().timesOf("counted " + what)
                 + cluster.machines().stream()
                         .filter(node -> !node.host().dead())

@@ -5,6 +5,7 @@ import static io.tidewater.simulator.trouble.Figures.Tables.OTHERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Wire;
 import java.time.Duration;
@@ -21,23 +22,29 @@ class TroubleTest {
     private static final int OVERLOADED_NODES = Integer.getInteger("nodes", 4);
     private static final double ORDINARY_APPEND = 1;
     private static final Map<Integer, Double> CALM_BURSTS = new ConcurrentHashMap<>();
+    private static final Map<Integer, Overload> OVERLOADS = new ConcurrentHashMap<>();
 
     @Test
     void withoutTroubleEverythingIsServedAndNothingMoves() {
         assertThat(calmBurst(NODES)).isLessThan(5);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "K32: a flood slows the checkpoints of other tables",
-            withExceptions = MultipleFailuresError.class)
-    void twiceTheCapacityIsWorkedOffAtFullSpeedAndSparesOtherTables() {
-        var saturated = new Rig(OVERLOADED_NODES);
-        double capacity = saturated.run(saturated.load::saturate).stored(Rig.START + Figures.GRACE_SECONDS, Rig.END);
-        double calmBurst = calmBurst(OVERLOADED_NODES);
+    private record Overload(double capacity, Figures figures, long refusals) {}
 
-        var rig = new Rig(OVERLOADED_NODES);
-        Figures figures = rig.run(() -> rig.load.surgeTo(2 * capacity));
+    private static Overload overload(int nodes) {
+        return OVERLOADS.computeIfAbsent(nodes, _ -> {
+            var saturated = new Rig(nodes);
+            double capacity = saturated.run(saturated.load::saturate).stored(Rig.START + Figures.GRACE_SECONDS, Rig.END);
+            var rig = new Rig(nodes);
+            return new Overload(capacity, rig.run(() -> rig.load.surgeTo(2 * capacity)), rig.count(Counters.Count.APPENDS_REFUSED));
+        });
+    }
+
+    @Test
+    void twiceTheCapacityIsWorkedOffAtFullSpeed() {
+        Overload overload = overload(OVERLOADED_NODES);
+        double capacity = overload.capacity();
+        Figures figures = overload.figures();
 
         // What is left at the trouble's end, and how long that takes, if nine tenths of the capacity are used
         // throughout.
@@ -48,6 +55,18 @@ class TroubleTest {
                     .as("share of the capacity")
                     .isGreaterThanOrEqualTo(0.9);
             limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(drainSeconds);
+            limits.assertThat(overload.refusals()).as("refusals").isZero();
+            limits.assertThat(figures.served(OTHERS)).as("others served").isGreaterThanOrEqualTo(0.95);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "K32: a flood slows other tables by a little too much", withExceptions = MultipleFailuresError.class)
+    void twiceTheCapacitySparesOtherTables() {
+        Figures figures = overload(OVERLOADED_NODES).figures();
+        double calmBurst = calmBurst(OVERLOADED_NODES);
+
+        assertSoftly(limits -> {
             limits.assertThat(figures.appendP99(OTHERS)).as("others' appends").isLessThanOrEqualTo(2);
             limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
         });
