@@ -2,9 +2,7 @@ package io.tidewater.core.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-
 import io.tidewater.core.runtime.Budget;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,7 +25,9 @@ class AllowanceTest {
         allowance.fellShortOf(100 * KIB);
         assertThat(allowance.covers(100 * KIB)).isTrue();
 
-        for (int second = 0; second < 180; second++) { clock.advanceOneSecond(); }
+        for (int second = 0; second < 180; second++) {
+            clock.advanceOneSecond();
+        }
 
         assertThat(told).containsExactly(128 * KIB, 64 * KIB, 32 * KIB);
         assertThat(pool.bytes()).isZero();
@@ -38,7 +38,10 @@ class AllowanceTest {
         List<Allowance> all = Stream.generate(this::open).limit(100).toList();
         all.forEach(allowance -> allowance.fellShortOf(200 * KIB));
 
-        assertThat(all.stream().mapToInt(allowance -> allowance.bytes() - 32 * KIB).sum()).isBetween(512 * KIB, 1024 * KIB);
+        assertThat(all.stream()
+                        .mapToInt(allowance -> allowance.bytes() - 32 * KIB)
+                        .sum())
+                .isBetween(512 * KIB, 1024 * KIB);
         all.forEach(Allowance::release);
         assertThat(pool.bytes()).isZero();
     }

@@ -2,16 +2,15 @@ package io.tidewater.core.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-
-import io.tidewater.store.Due;
+import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.store.Due;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
 import java.lang.reflect.Proxy;
@@ -27,8 +26,17 @@ class PoolsTest {
 
     @Test
     void packsRunBelowAppendsOnlyWhileThereIsMemoryForThem() {
-        var env = new Environment(loop, threads("normal"), threads("chores"), threads("low"), 1, new RetryingStore(new MemoryBucket(), loop),
-                unused(Transport.class), unused(Lake.class), unused(PackCache.class), unused(RowDecoder.class));
+        var env = new Environment(
+                loop,
+                threads("normal"),
+                threads("chores"),
+                threads("low"),
+                1,
+                new RetryingStore(new MemoryBucket(), loop),
+                unused(Transport.class),
+                unused(Lake.class),
+                unused(PackCache.class),
+                unused(RowDecoder.class));
         var pools = new Pools(Settings.defaults(), env);
         RowMemory rows = pools.leaseTo(ShardId.root(0, 1)).rows();
 

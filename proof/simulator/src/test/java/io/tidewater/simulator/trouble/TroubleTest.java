@@ -34,9 +34,11 @@ class TroubleTest {
     private static Overload overload(int nodes) {
         return OVERLOADS.computeIfAbsent(nodes, _ -> {
             var saturated = new Rig(nodes);
-            double capacity = saturated.run(saturated.load::saturate).stored(Rig.START + Figures.GRACE_SECONDS, Rig.END);
+            double capacity =
+                    saturated.run(saturated.load::saturate).stored(Rig.START + Figures.GRACE_SECONDS, Rig.END);
             var rig = new Rig(nodes);
-            return new Overload(capacity, rig.run(() -> rig.load.surgeTo(2 * capacity)), rig.count(Counters.Count.APPENDS_REFUSED));
+            return new Overload(
+                    capacity, rig.run(() -> rig.load.surgeTo(2 * capacity)), rig.count(Counters.Count.APPENDS_REFUSED));
         });
     }
 
@@ -61,7 +63,9 @@ class TroubleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K32: a flood slows other tables by a little too much", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(
+            value = "K32: a flood slows other tables by a little too much",
+            withExceptions = MultipleFailuresError.class)
     void twiceTheCapacitySparesOtherTables() {
         Figures figures = overload(OVERLOADED_NODES).figures();
         double calmBurst = calmBurst(OVERLOADED_NODES);
