@@ -90,6 +90,16 @@ public final class Transactions {
                                             + ", so these were not stored. Each commit takes the handle or number that follows the last")
                             : Outcome.DONE);
         }
+        // That number is stored, but not what it held. Success would drop the rows of a caller that reuses a handle.
+        if (entry.committers().stream()
+                .anyMatch(past -> past.token() == commit.token() && past.number() > commit.number())) {
+            return Optional.of(
+                    refuse(
+                            ErrorCode.COMMIT_FORGOTTEN,
+                            commit.name(),
+                            "has later commits by this holder, and no longer knows whether commit " + commit.number()
+                                    + " was this one. Nothing more was stored. Each commit takes the handle or number that follows the last"));
+        }
         if (entry.token() != commit.token()) {
             return Optional.of(
                     commit.number() <= entry.forgottenThrough()

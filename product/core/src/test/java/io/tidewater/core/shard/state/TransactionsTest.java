@@ -65,6 +65,20 @@ class TransactionsTest {
     }
 
     @Test
+    void aHolderThatHasCommittedAgainIsNeverToldThatItsEarlierCommitFailed() {
+        log(commit(1, 1, "a", 7));
+        log(commit(1, 2, "b", 8));
+        assertRefused(commit(1, 1, "a", 7), ErrorCode.COMMIT_FORGOTTEN);
+
+        hold(2);
+
+        assertRefused(commit(1, 1, "a", 7), ErrorCode.COMMIT_FORGOTTEN);
+        assertThat(log(commit(1, 2, "b", 8))).isEqualTo(Outcome.DONE);
+        assertRefused(commit(1, 3, "c", 9), ErrorCode.TRANSACTION_FENCED);
+        assertThat(job().state()).isEqualTo(new TransactionState("job", 2, 2, 2, "b"));
+    }
+
+    @Test
     void aHolderThatIsForgottenIsNeverToldThatItsCommitFailed() {
         for (int token = 1; token <= 130; token++) {
             hold(token);
