@@ -448,6 +448,7 @@ components:
         position: {type: integer, format: int64}
         namespace: {type: string}
         containing: {type: string}
+        one_per_namespace: {type: boolean}
         after: {$ref: '#/components/schemas/TableName'}
         limit: {type: integer, format: int32}
     OpenStreamCall:

@@ -74,15 +74,22 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("drop_table")
     record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done> {}
 
-    /** Lists, in order, the tables after {@code after} whose home is the shard that holds {@code position}. */
+    /**
+     * Lists, in order, the tables after {@code after} whose home is the shard that holds {@code position}.
+     *
+     * @param onePerNamespace gives only the first table of each namespace after that table's
+     */
     @JsonTypeName("list_tables")
     record ListTables(
             long position,
             @Nullable String namespace,
             @Nullable String containing,
             @Nullable TableName after,
-            int limit)
-            implements Routed<Reply.Tables> {}
+            int limit, boolean onePerNamespace) implements Routed<Reply.Tables> {
+        public ListTables(long position, @Nullable String namespace, @Nullable String containing, @Nullable TableName after, int limit) {
+            this(position, namespace, containing, after, limit, false);
+        }
+    }
 
     /**
      * Opens a stream and fences its previous writer.

@@ -1,5 +1,6 @@
 package io.tidewater.client.table;
 
+import java.util.Comparator;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -21,34 +22,24 @@ final class Listing {
     private static final int NAMES_PER_CALL = 1_000;
 
     private final Operation operation;
-    private final @Nullable String namespace;
-    private final @Nullable String containing;
-    private final @Nullable TableName after;
-    private final int limit;
-    private final NavigableSet<TableName> found = new ConcurrentSkipListSet<>();
+    private final Call.ListTables query;
+    private final NavigableSet<TableName> found;
 
-    Listing(
-            Operation operation,
-            @Nullable String namespace,
-            @Nullable String containing,
-            @Nullable TableName after,
-            int limit) {
-        if (limit < 1) {
+    /** The query's position does not count. */
+    Listing(Operation operation, Call.ListTables query) { if (query.limit() < 1) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "a page holds at least one table");
         }
         this.operation = operation;
-        this.namespace = namespace;
-        this.containing = containing;
-        this.after = after;
-        this.limit = limit;
+        this.query = query;
+this.found = new ConcurrentSkipListSet<>(query.onePerNamespace() ? Comparator.comparing(TableName::namespace) : Comparator.<TableName>naturalOrder());
     }
 
     CompletableFuture<List<TableName>> fetch() {
         return operation
                 .all(IntStream.range(0, ARCS)
-                        .mapToObj(arc -> walk(startOf(arc), startOf(arc + 1), after, limit))
+                        .mapToObj(arc -> walk(startOf(arc), startOf(arc + 1), query.after(), query.limit()))
                         .toList())
-                .thenApply(done -> found.stream().limit(limit).toList());
+                .thenApply(done -> found.stream().limit(query.limit()).toList());
     }
 
     private static long startOf(int arc) {
@@ -59,7 +50,7 @@ final class Listing {
     private CompletableFuture<Void> walk(long position, long arcEnd, @Nullable TableName from, int wanted) {
         int asked = Math.min(wanted, NAMES_PER_CALL);
         return operation
-                .call(new Call.ListTables(position, namespace, containing, from, asked))
+                .call(new Call.ListTables(position, query.namespace(), query.containing(), from, asked, query.onePerNamespace()))
                 .thenCompose(page -> {
                     List<TableName> names = page.tables();
                     found.addAll(names);
@@ -71,7 +62,7 @@ final class Listing {
                                 ErrorCode.INTERNAL, "the shard at " + position + " ends at " + page.end());
                     }
                     return page.end() < arcEnd
-                            ? walk(page.end(), arcEnd, after, limit)
+                            ? walk(page.end(), arcEnd, query.after(), query.limit())
                             : CompletableFuture.completedFuture(null);
                 });
     }

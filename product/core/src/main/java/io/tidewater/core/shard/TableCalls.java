@@ -197,25 +197,6 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> list(Call.ListTables call) {
-        String namespace = call.namespace();
-        String containing = call.containing() == null ? "" : call.containing().toLowerCase(Locale.ROOT);
-        TableName after = call.after();
-        return context.log()
-                .barrier(Pace.NOW)
-                .thenApply(_ -> new Reply.Tables(
-                        manifest.tablets().stream()
-                                .filter(tablet -> tablet.isHome() && !tablet.isDropped())
-                                .map(tablet -> tablet.ref().table())
-                                .filter(name ->
-                                        (namespace == null || name.namespace().equals(namespace))
-                                                && (after == null || name.compareTo(after) > 0))
-                                .filter(name -> containing.isEmpty()
-                                        || name.toString()
-                                                .toLowerCase(Locale.ROOT)
-                                                .contains(containing))
-                                .sorted()
-                                .limit(Math.max(0, call.limit()))
-                                .toList(),
-                        manifest.shard().end()));
+        return context.log().confirm().thenApply(_ -> new Reply.Tables(manifest.names().page(call), manifest.shard().end()));
     }
 }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Listings {
     private static final int DEFAULT_PAGE = 1000;
 
-    /** U+FFDC is the highest letter that a name can hold, so this sorts after every table of its namespace. */
-    private static final String LAST_NAME = "\uFFDC".repeat(TableName.MAX_PART_LENGTH);
-
     /** The names wanted: those after a page token, which is the last name of the page before. */
     private record Paging(Optional<String> after, int size) {
         /** The specification asks for everything at once unless there is a token, which may be empty. */
@@ -52,16 +49,8 @@ final class Listings {
         if (!parent.isEmpty() && !exists(exchange, parent)) {
             return CatalogErrors.noSuchNamespace(parent);
         }
-        var found = new ArrayList<String>();
-        Optional<String> after = paging.after();
-        for (boolean more = parent.isEmpty(); more && found.size() <= paging.size(); ) {
-            TableName skipped =
-                    after.map(name -> new TableName(name, LAST_NAME)).orElse(null);
-            List<TableName> tables = list(exchange, null, skipped, DEFAULT_PAGE);
-            tables.stream().map(TableName::namespace).distinct().forEach(found::add);
-            more = tables.size() == DEFAULT_PAGE;
-            after = more ? Optional.of(found.getLast()) : after;
-        }
+        List<String> found = parent.isEmpty()
+ ? exchange.await(client.tables(exchange).listNamespaces(paging.after().orElse(null), paging.size() + 1)) : List.of();
         return paging.answer("namespaces", found, List::of);
     }
 

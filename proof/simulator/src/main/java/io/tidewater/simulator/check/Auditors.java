@@ -34,6 +34,7 @@ public final class Auditors {
     private final StoreAuditor durable;
     private final ReplyAuditor replies;
     private final Stragglers stragglers;
+private final Listings listings;
     private final Map<String, List<Marks>> marksSeen = new HashMap<>();
 
     private record Marks(long began, long step, List<Long> generations) {}
@@ -47,9 +48,11 @@ public final class Auditors {
         durable = new StoreAuditor(store.objects(), history, archive, ledger);
         replies = new ReplyAuditor(world, store.objects(), history, archive, ledger);
         stragglers = new Stragglers(world, history, settings);
-        store.observe(stragglers);
+        listings = new Listings(world, history, ledger.losses());
+store.observe(stragglers);
         store.observe(durable);
         store.observe(replies);
+store.observe(listings);
         network.observe(replies);
     }
 
@@ -61,7 +64,11 @@ public final class Auditors {
         return ledger;
     }
 
-    public TrueHistory history() {
+    public Listings listings() {
+return listings;
+}
+
+public TrueHistory history() {
         return history;
     }
 

@@ -17,6 +17,7 @@ public enum Promise {
     MarksNeverGoBack,
     NoCheckpointState,
     LostClaimCommitsNothing,
+ListingsAreCurrent,
     EverythingFinishes,
     TheRestFinishes,
     FailuresAreExplicit,

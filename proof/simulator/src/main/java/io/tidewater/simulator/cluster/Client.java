@@ -91,7 +91,11 @@ public final class Client {
         return tables.create(table, Rows.FIRST_SCHEMA, tablets, List.of()).thenApply(Reply.Table::definition);
     }
 
-    public CompletableFuture<Reply.Table> addColumn(TableName table) {
+    public CompletableFuture<List<TableName>> list() {
+return auditors.listings().check(tables::list);
+}
+
+public CompletableFuture<Reply.Table> addColumn(TableName table) {
         return tables.alter(table, schema -> Rows.withAnotherColumn(schema, host.name()));
     }
 

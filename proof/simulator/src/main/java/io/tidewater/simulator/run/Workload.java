@@ -38,7 +38,8 @@ final class Workload {
         SCAN(10),
         SCAN_BASE(3),
         CREATE(2),
-        ADD_COLUMN(1),
+        LIST(3),
+ADD_COLUMN(1),
         DROP(1),
         KILL_CLIENT(2),
         PAUSE_CLIENT(1);
@@ -50,7 +51,7 @@ final class Workload {
         }
     }
 
-    private record Operation(Client client, TableName table, String what, CompletableFuture<?> outcome) {}
+    private record Operation(Action action, Client client, TableName table, String what, CompletableFuture<?> outcome) {}
 
     private record Held(Client client, Client.Writer writer) {}
 
@@ -112,13 +113,15 @@ final class Workload {
 
     /** What living clients still wait for. */
     List<String> unfinished() {
-        return unfinished(_ -> true);
-    }
+        forgetFinished();
+return unfinished.stream().map(Operation::what).toList();
+}
 
-    List<String> unfinished(Predicate<TableName> of) {
+    /** A listing is of no one table, and needs every shard. */
+List<String> unfinished(Predicate<TableName> of) {
         forgetFinished();
         return unfinished.stream()
-                .filter(operation -> of.test(operation.table))
+                .filter(operation -> operation.action != Action.LIST && of.test(operation.table))
                 .map(Operation::what)
                 .toList();
     }
@@ -182,7 +185,8 @@ final class Workload {
                         table,
                         client.createTable(table, dice.pick(List.of(1, 1, 2, 3, 4))),
                         made -> created.put(table, new Created(made.id(), world.steps())));
-            case ADD_COLUMN -> track(action, client, table, client.addColumn(table));
+            case LIST -> track(action, client, table, client.list());
+case ADD_COLUMN -> track(action, client, table, client.addColumn(table));
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");
@@ -294,7 +298,7 @@ final class Workload {
             Action action, Client client, TableName table, long named, CompletableFuture<T> outcome, Consumer<T> then) {
         String what = action + " of " + table + " by " + client.host() + " from step " + world.steps();
         world.note(() -> what);
-        unfinished.add(new Operation(client, table, what, outcome));
+        unfinished.add(new Operation(action, client, table, what, outcome));
         outcome.whenComplete((value, thrown) -> {
             if (thrown == null) {
                 world.note(() -> what + " gave " + value);

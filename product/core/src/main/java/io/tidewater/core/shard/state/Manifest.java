@@ -47,7 +47,8 @@ public final class Manifest implements LogState {
     private final ShardId shard;
     private final long incarnation;
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
-    private final Schemas schemas = new Schemas();
+    private final TableNames names = new TableNames();
+private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
     private final ClaimHistory lineage;
@@ -276,7 +277,10 @@ public final class Manifest implements LogState {
             }
             case LogRecord.Retired retired -> tablet.generations().retire(retired.through());
             case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
-            case LogRecord.Drop _ -> tablet.drop();
+            case LogRecord.Drop _ -> {
+tablet.drop();
+names.remove(tablet.ref().table());
+}
         }
         return Outcome.DONE;
     }
@@ -391,6 +395,9 @@ public final class Manifest implements LogState {
             writerBytes -= tablet.writerBytes();
             remove.files().forEach(garbage::addFile);
             tablets.remove(new Key(remove.table(), remove.index()));
+if (tablet.isHome()) {
+names.remove(remove.table());
+}
         }
     }
 
@@ -466,6 +473,9 @@ public final class Manifest implements LogState {
         tablet.shareSchemas(schemas);
         writerBytes += tablet.writerBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
+if (tablet.isHome() && !tablet.isDropped()) {
+names.add(tablet.ref().table());
+}
     }
 
     private static Outcome outOfTurn(String what, Tablet tablet) {
@@ -501,7 +511,11 @@ public final class Manifest implements LogState {
         return tablets.get(new Key(table, index));
     }
 
-    public Collection<Tablet> tablets() {
+    public TableNames names() {
+return names;
+}
+
+public Collection<Tablet> tablets() {
         return Collections.unmodifiableCollection(tablets.values());
     }
 
