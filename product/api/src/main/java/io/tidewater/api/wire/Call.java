@@ -85,8 +85,15 @@ public sealed interface Call<R extends Reply> {
             @Nullable String namespace,
             @Nullable String containing,
             @Nullable TableName after,
-            int limit, boolean onePerNamespace) implements Routed<Reply.Tables> {
-        public ListTables(long position, @Nullable String namespace, @Nullable String containing, @Nullable TableName after, int limit) {
+            int limit,
+            boolean onePerNamespace)
+            implements Routed<Reply.Tables> {
+        public ListTables(
+                long position,
+                @Nullable String namespace,
+                @Nullable String containing,
+                @Nullable TableName after,
+                int limit) {
             this(position, namespace, containing, after, limit, false);
         }
     }

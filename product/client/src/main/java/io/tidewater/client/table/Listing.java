@@ -1,12 +1,12 @@
 package io.tidewater.client.table;
 
-import java.util.Comparator;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.protocol.routing.Operation;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
@@ -26,12 +26,16 @@ final class Listing {
     private final NavigableSet<TableName> found;
 
     /** The query's position does not count. */
-    Listing(Operation operation, Call.ListTables query) { if (query.limit() < 1) {
+    Listing(Operation operation, Call.ListTables query) {
+        if (query.limit() < 1) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "a page holds at least one table");
         }
         this.operation = operation;
         this.query = query;
-this.found = new ConcurrentSkipListSet<>(query.onePerNamespace() ? Comparator.comparing(TableName::namespace) : Comparator.<TableName>naturalOrder());
+        this.found = new ConcurrentSkipListSet<>(
+                query.onePerNamespace()
+                        ? Comparator.comparing(TableName::namespace)
+                        : Comparator.<TableName>naturalOrder());
     }
 
     CompletableFuture<List<TableName>> fetch() {
@@ -50,7 +54,8 @@ this.found = new ConcurrentSkipListSet<>(query.onePerNamespace() ? Comparator.co
     private CompletableFuture<Void> walk(long position, long arcEnd, @Nullable TableName from, int wanted) {
         int asked = Math.min(wanted, NAMES_PER_CALL);
         return operation
-                .call(new Call.ListTables(position, query.namespace(), query.containing(), from, asked, query.onePerNamespace()))
+                .call(new Call.ListTables(
+                        position, query.namespace(), query.containing(), from, asked, query.onePerNamespace()))
                 .thenCompose(page -> {
                     List<TableName> names = page.tables();
                     found.addAll(names);

@@ -51,14 +51,18 @@ public final class Tables {
     public CompletableFuture<List<TableName>> list(
             @Nullable String namespace, @Nullable String containing, @Nullable TableName after, int limit) {
         var query = new Call.ListTables(0, namespace, containing, after, limit);
-return Operation.run(caller, operation -> new Listing(operation, query).fetch());
+        return Operation.run(caller, operation -> new Listing(operation, query).fetch());
     }
 
     /** The same for the namespaces that have tables. */
     public CompletableFuture<List<String>> listNamespaces(@Nullable String after, int limit) {
         var query = new Call.ListTables(0, null, null, after == null ? null : new TableName(after, "any"), limit, true);
-        return Operation.run(caller, operation -> new Listing(operation, query).fetch()
-                .thenApply(tables -> tables.stream().map(TableName::namespace).toList()));
+        return Operation.run(
+                caller,
+                operation -> new Listing(operation, query)
+                        .fetch()
+                        .thenApply(tables ->
+                                tables.stream().map(TableName::namespace).toList()));
     }
 
     /** Adds an optional column. Writers on the older schema carry on, and their rows hold null there. */

@@ -2,6 +2,7 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.BaseFiles;
 import io.tidewater.core.shard.state.ReferencedObjects;
@@ -36,6 +37,8 @@ final class Scrubber {
     }
 
     private final ShardContext context;
+    private final Queue<Tablet> unvisited = new ArrayDeque<>();
+    private final Set<String> packs = new HashSet<>();
     private final Queue<Need> unseen = new ArrayDeque<>();
     private final Map<Need, String> missing = new LinkedHashMap<>();
     private final BaseFiles baseFiles;
@@ -48,18 +51,14 @@ final class Scrubber {
         this.baseFiles = new BaseFiles(context.env().store(), context.env().lake()::filesOf);
     }
 
-    /** The cache starts empty, so a pack in it has been seen in the store. */
     void start() {
-        Set<String> keys = new HashSet<>();
-        context.manifest()
-                .tablets()
-                .forEach(tablet -> ReferencedObjects.of(tablet)
-                        .filter(key -> keys.add(key) && !context.env().cache().holds(key))
-                        .forEach(key -> unseen.add(new Need(tablet, key))));
+        for (Tablet tablet : context.manifest().tablets()) {
+            unvisited.add(tablet);
+            if (tablet.isHome() && tablet.home().base().manifestListKey() != null) {
+                unread.add(tablet);
+            }
+        }
         lookOn();
-        context.manifest().tablets().stream()
-                .filter(tablet -> tablet.isHome() && tablet.home().base().manifestListKey() != null)
-                .forEach(unread::add);
         readSoon();
     }
 
@@ -127,10 +126,22 @@ final class Scrubber {
     }
 
     private void lookOn() {
-        while (looking < AT_ONCE && !unseen.isEmpty() && context.log().isOpen()) {
+        while (looking < AT_ONCE && context.log().isOpen() && findUnseen()) {
             looking++;
             look(unseen.remove());
         }
+    }
+
+    /** Tablets share packs. The cache starts empty, so a pack in it has been seen in the store. */
+    private boolean findUnseen() {
+        while (unseen.isEmpty() && !unvisited.isEmpty()) {
+            Tablet tablet = unvisited.remove();
+            ReferencedObjects.of(tablet)
+                    .filter(key -> key.startsWith(TableFolders.ALL)
+                            || (packs.add(key) && !context.env().cache().holds(key)))
+                    .forEach(key -> unseen.add(new Need(tablet, key)));
+        }
+        return !unseen.isEmpty();
     }
 
     /** One that is missing may be put back, so it is looked for again. */

@@ -24,7 +24,6 @@ import io.tidewater.core.table.Publisher;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -197,6 +196,9 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> list(Call.ListTables call) {
-        return context.log().confirm().thenApply(_ -> new Reply.Tables(manifest.names().page(call), manifest.shard().end()));
+        return context.log()
+                .confirm()
+                .thenApply(_ -> new Reply.Tables(
+                        manifest.names().page(call), manifest.shard().end()));
     }
 }

@@ -22,7 +22,12 @@ final class Visibility {
                 operation -> operation
                         .all(grant.namespaces().stream()
                                 .map(namespace -> operation.call(new Call.ListTables(
-                                        call.position(), namespace, call.containing(), call.after(), call.limit(), call.onePerNamespace())))
+                                        call.position(),
+                                        namespace,
+                                        call.containing(),
+                                        call.after(),
+                                        call.limit(),
+                                        call.onePerNamespace())))
                                 .toList())
                         .thenApply(pages -> merge(pages, call.limit())));
     }

@@ -6,7 +6,6 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import io.tidewater.server.tables.ClientLogic;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,9 @@ final class Listings {
             return CatalogErrors.noSuchNamespace(parent);
         }
         List<String> found = parent.isEmpty()
- ? exchange.await(client.tables(exchange).listNamespaces(paging.after().orElse(null), paging.size() + 1)) : List.of();
+                ? exchange.await(
+                        client.tables(exchange).listNamespaces(paging.after().orElse(null), paging.size() + 1))
+                : List.of();
         return paging.answer("namespaces", found, List::of);
     }
 

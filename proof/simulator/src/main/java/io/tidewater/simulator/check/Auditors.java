@@ -34,7 +34,7 @@ public final class Auditors {
     private final StoreAuditor durable;
     private final ReplyAuditor replies;
     private final Stragglers stragglers;
-private final Listings listings;
+    private final Listings listings;
     private final Map<String, List<Marks>> marksSeen = new HashMap<>();
 
     private record Marks(long began, long step, List<Long> generations) {}
@@ -49,10 +49,10 @@ private final Listings listings;
         replies = new ReplyAuditor(world, store.objects(), history, archive, ledger);
         stragglers = new Stragglers(world, history, settings);
         listings = new Listings(world, history, ledger.losses());
-store.observe(stragglers);
+        store.observe(stragglers);
         store.observe(durable);
         store.observe(replies);
-store.observe(listings);
+        store.observe(listings);
         network.observe(replies);
     }
 
@@ -65,10 +65,10 @@ store.observe(listings);
     }
 
     public Listings listings() {
-return listings;
-}
+        return listings;
+    }
 
-public TrueHistory history() {
+    public TrueHistory history() {
         return history;
     }
 

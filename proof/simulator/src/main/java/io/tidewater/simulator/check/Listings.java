@@ -44,12 +44,14 @@ public final class Listings implements SimulatedStore.Observer {
 
     private void fail(String how, TableName table, long began) {
         if (!losses.touchedSince(table, began)) {
-            world.fail(Promise.ListingsAreCurrent.broken("a listing that began at step " + began + " " + how + " " + table));
+            world.fail(Promise.ListingsAreCurrent.broken(
+                    "a listing that began at step " + began + " " + how + " " + table));
         }
     }
 
     private Set<TableName> names() {
-        return new TreeSet<>(history.tables().stream().map(TableDefinition::name).toList());
+        return new TreeSet<>(
+                history.tables().stream().map(TableDefinition::name).toList());
     }
 
     @Override

@@ -17,7 +17,7 @@ public enum Promise {
     MarksNeverGoBack,
     NoCheckpointState,
     LostClaimCommitsNothing,
-ListingsAreCurrent,
+    ListingsAreCurrent,
     EverythingFinishes,
     TheRestFinishes,
     FailuresAreExplicit,

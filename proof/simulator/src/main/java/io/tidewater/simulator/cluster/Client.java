@@ -92,10 +92,10 @@ public final class Client {
     }
 
     public CompletableFuture<List<TableName>> list() {
-return auditors.listings().check(tables::list);
-}
+        return auditors.listings().check(tables::list);
+    }
 
-public CompletableFuture<Reply.Table> addColumn(TableName table) {
+    public CompletableFuture<Reply.Table> addColumn(TableName table) {
         return tables.alter(table, schema -> Rows.withAnotherColumn(schema, host.name()));
     }
 

@@ -39,7 +39,7 @@ final class Workload {
         SCAN_BASE(3),
         CREATE(2),
         LIST(3),
-ADD_COLUMN(1),
+        ADD_COLUMN(1),
         DROP(1),
         KILL_CLIENT(2),
         PAUSE_CLIENT(1);
@@ -51,7 +51,8 @@ ADD_COLUMN(1),
         }
     }
 
-    private record Operation(Action action, Client client, TableName table, String what, CompletableFuture<?> outcome) {}
+    private record Operation(
+            Action action, Client client, TableName table, String what, CompletableFuture<?> outcome) {}
 
     private record Held(Client client, Client.Writer writer) {}
 
@@ -114,11 +115,11 @@ ADD_COLUMN(1),
     /** What living clients still wait for. */
     List<String> unfinished() {
         forgetFinished();
-return unfinished.stream().map(Operation::what).toList();
-}
+        return unfinished.stream().map(Operation::what).toList();
+    }
 
     /** A listing is of no one table, and needs every shard. */
-List<String> unfinished(Predicate<TableName> of) {
+    List<String> unfinished(Predicate<TableName> of) {
         forgetFinished();
         return unfinished.stream()
                 .filter(operation -> operation.action != Action.LIST && of.test(operation.table))
@@ -186,7 +187,7 @@ List<String> unfinished(Predicate<TableName> of) {
                         client.createTable(table, dice.pick(List.of(1, 1, 2, 3, 4))),
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case LIST -> track(action, client, table, client.list());
-case ADD_COLUMN -> track(action, client, table, client.addColumn(table));
+            case ADD_COLUMN -> track(action, client, table, client.addColumn(table));
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");

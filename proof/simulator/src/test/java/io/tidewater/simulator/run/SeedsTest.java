@@ -74,7 +74,7 @@ class SeedsTest {
                                 "finished FINISH_SAVED_TICKET",
                                 "finished ADD_COLUMN",
                                 "finished DROP",
-"finished LIST",
+                                "finished LIST",
                                 "finished a backup",
                                 "finished a restore",
                                 "failed a backup",

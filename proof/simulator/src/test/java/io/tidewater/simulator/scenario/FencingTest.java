@@ -147,8 +147,8 @@ class FencingTest {
                 new Call.Seal(ORDERS, null, 0, true),
                 new Call.ReadTablet(ORDERS, null, 0, true),
                 new Call.DescribeTable(ORDERS),
-new Call.ListTables(0, null, null, null, 10),
-new Call.DescribeTable(new TableName("shop", "made_since")));
+                new Call.ListTables(0, null, null, null, 10),
+                new Call.DescribeTable(new TableName("shop", "made_since")));
     }
 
     @ParameterizedTest

@@ -11,10 +11,13 @@ public final class SchemaFeed {
     private final Manifest manifest;
     private final SchemaCache cache;
 
+    /** An idle tablet becomes known with its next append, so that a takeover does nothing for it. */
     public SchemaFeed(Manifest manifest, SchemaCache cache) {
         this.manifest = manifest;
         this.cache = cache;
-        manifest.tablets().forEach(this::remember);
+        manifest.tablets().stream()
+                .filter(tablet -> tablet.generations().unmergedBytes() > 0)
+                .forEach(this::remember);
     }
 
     public void remember(Tablet tablet) {

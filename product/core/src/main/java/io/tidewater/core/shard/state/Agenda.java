@@ -3,6 +3,7 @@ package io.tidewater.core.shard.state;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The tablets that one chore must look at: those that the log has changed, and those whose time has come. So a round costs
@@ -17,13 +18,13 @@ public final class Agenda {
 
     private final Manifest manifest;
     private final TabletQueue waiting = new TabletQueue();
-    private Set<Tablet> changed;
+    private Set<Tablet> changed = new HashSet<>();
+    private boolean begun;
     private long lastRoundMillis = Long.MIN_VALUE;
 
     /** The first round looks at every tablet. */
     public Agenda(Manifest manifest) {
         this.manifest = manifest;
-        this.changed = new HashSet<>(manifest.tablets());
     }
 
     /** Must be called after each log object. */
@@ -41,7 +42,12 @@ public final class Agenda {
         waiting.through(nowMillis < lastRoundMillis ? Long.MAX_VALUE : nowMillis)
                 .forEach(due::add);
         lastRoundMillis = nowMillis;
-        for (Tablet tablet : due.stream().sorted(Tablet.MANIFEST_ORDER).toList()) {
+        Stream<Tablet> ordered = due.stream().sorted(Tablet.MANIFEST_ORDER);
+        if (!begun) {
+            begun = true;
+            ordered = Stream.concat(ordered.filter(Tablet::isRemoved), manifest.tablets().stream());
+        }
+        for (Tablet tablet : ordered.toList()) {
             long next = look.applyAsLong(tablet);
             waiting.put(tablet, tablet.isRemoved() ? WHEN_CHANGED : next);
         }

@@ -104,9 +104,10 @@ public final class Generations {
 
     /** Whether a snapshot has left out rows that no record since has packed or merged. */
     boolean lacksRows() {
-        return unmerged.stream()
-                .anyMatch(generation -> !generation.logged.isEmpty()
-                        && generation.logged.getFirst().leftOut());
+        return !unmerged.isEmpty()
+                && unmerged.stream()
+                        .anyMatch(generation -> !generation.logged.isEmpty()
+                                && generation.logged.getFirst().leftOut());
     }
 
     /** See {@link Reconciler}. */

@@ -48,7 +48,7 @@ public final class Manifest implements LogState {
     private final long incarnation;
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
     private final TableNames names = new TableNames();
-private final Schemas schemas = new Schemas();
+    private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
     private final ClaimHistory lineage;
@@ -278,9 +278,9 @@ private final Schemas schemas = new Schemas();
             case LogRecord.Retired retired -> tablet.generations().retire(retired.through());
             case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
             case LogRecord.Drop _ -> {
-tablet.drop();
-names.remove(tablet.ref().table());
-}
+                tablet.drop();
+                names.remove(tablet.ref().table());
+            }
         }
         return Outcome.DONE;
     }
@@ -395,9 +395,9 @@ names.remove(tablet.ref().table());
             writerBytes -= tablet.writerBytes();
             remove.files().forEach(garbage::addFile);
             tablets.remove(new Key(remove.table(), remove.index()));
-if (tablet.isHome()) {
-names.remove(remove.table());
-}
+            if (tablet.isHome()) {
+                names.remove(remove.table());
+            }
         }
     }
 
@@ -473,9 +473,9 @@ names.remove(remove.table());
         tablet.shareSchemas(schemas);
         writerBytes += tablet.writerBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
-if (tablet.isHome() && !tablet.isDropped()) {
-names.add(tablet.ref().table());
-}
+        if (tablet.isHome() && !tablet.isDropped()) {
+            names.add(tablet.ref().table());
+        }
     }
 
     private static Outcome outOfTurn(String what, Tablet tablet) {
@@ -512,10 +512,10 @@ names.add(tablet.ref().table());
     }
 
     public TableNames names() {
-return names;
-}
+        return names;
+    }
 
-public Collection<Tablet> tablets() {
+    public Collection<Tablet> tablets() {
         return Collections.unmodifiableCollection(tablets.values());
     }
 

@@ -18,11 +18,14 @@ public final class TableNames {
     private final NavigableMap<String, NavigableSet<TableName>> namespaces = new TreeMap<>();
 
     void add(TableName table) {
-        namespaces.computeIfAbsent(table.namespace(), _ -> new TreeSet<>(BY_NAME)).add(table);
+        namespaces
+                .computeIfAbsent(table.namespace(), _ -> new TreeSet<>(BY_NAME))
+                .add(table);
     }
 
     void remove(TableName table) {
-        namespaces.computeIfPresent(table.namespace(), (_, tables) -> tables.remove(table) && tables.isEmpty() ? null : tables);
+        namespaces.computeIfPresent(
+                table.namespace(), (_, tables) -> tables.remove(table) && tables.isEmpty() ? null : tables);
     }
 
     public List<TableName> page(Call.ListTables call) {
@@ -38,10 +41,14 @@ public final class TableNames {
             }
             int order = after == null ? 1 : namespace.getKey().compareTo(after.namespace());
             if (order > 0 || (order == 0 && !call.onePerNamespace())) {
-                (order > 0 ? namespace.getValue() : namespace.getValue().tailSet(after, false)).stream()
-                        .filter(table -> containing.isEmpty() || table.toString().toLowerCase(Locale.ROOT).contains(containing))
-                        .limit(call.onePerNamespace() ? 1 : call.limit() - page.size())
-                        .forEach(page::add);
+                (order > 0 ? namespace.getValue() : namespace.getValue().tailSet(after, false))
+                        .stream()
+                                .filter(table -> containing.isEmpty()
+                                        || table.toString()
+                                                .toLowerCase(Locale.ROOT)
+                                                .contains(containing))
+                                .limit(call.onePerNamespace() ? 1 : call.limit() - page.size())
+                                .forEach(page::add);
             }
         }
         return page;

@@ -62,6 +62,9 @@ class SchemaFeedTest {
         SchemaCache lease = known.lease();
         feed = new SchemaFeed(first, lease);
         create(first, 0);
+        var ref = new TabletRef(name(0), id(0), 0);
+        log(first, new LogRecord.Open(ref, "s", "writer", 0));
+        log(first, new LogRecord.Append(ref, "s", 1, 0, 1, 0, null, 1, new byte[8], null));
         Binding binding = bind(0);
         KnownTablet before = binding.tablet(known::find);
         assertThat(feed.tabletOf(before)).isSameAs(first.named(name(0), 0));
