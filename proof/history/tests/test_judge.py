@@ -126,6 +126,8 @@ LIES: list[tuple[str, str, Lie]] = [
         lambda story: story["alter"].request.update(schema=schema("at")),
     ),
     ("OnlyLiveDataRemains", "an orphan stays", says("leftovers", keys=["objects/000/1/1-rows.pack"])),
+    ("ReceiptsStayReadable", "the new rows go early", replies("since", error("no_such_table"))),
+    ("FailuresAreExplicit", "a good position is refused", replies("since", error("bad_position"))),
 ]
 
 

@@ -42,7 +42,7 @@ def _covers(table: Table, event: Event, location: str, counts: dict[str, int]) -
 
 def receipts_stay_readable(facts: Facts) -> Cases:
     start = facts.of("start")[0].request
-    for event in facts.of("version") + facts.of("pinned"):
+    for event in facts.of("version") + facts.of("pinned") + facts.of("since"):
         until = event.request["readable_until_millis"]
         if until and event.outcome not in UNKNOWN_OUTCOMES and event.done < facts.table_of(event).drop_sent:
             spare_millis = until - start["at_millis"] - (event.done + start["clock_error_seconds"]) * 1000

@@ -26,7 +26,6 @@ ANSWERS = {
     "split_shard": {"done"},
     "scan": {"rows", "no_such_table"},
     "sample": {"rows", "no_such_table"},
-    "since": {"rows", "no_such_table"},
     "count": {"count", "no_such_table"},
     "lookup": {"version", "no_such_table"},
     "merged_lookup": {"version"},
@@ -88,7 +87,7 @@ def failures_are_explicit(facts: Facts) -> Cases:
     for event in facts.events:
         if event.kind in ANSWERS:
             yield None if _is_allowed(event) or _was_overtaken(facts, event) else f"{event} got {event.reply}"
-        elif event.kind in ("version", "pinned") and event.node:
+        elif event.kind == "since" or (event.kind in ("version", "pinned") and event.node):
             allowed = event.outcome in {"rows", "version", "no_such_table"} | (UNKNOWN_OUTCOMES - BROKEN)
             yield None if allowed else f"{event} got {event.reply}"
 
