@@ -187,7 +187,7 @@ public final class Membership {
                 peers.values().stream().filter(peer -> peer.watched).map(peer -> peer.answerNanos), 0L);
         slownessNanos = Math.clamp(
                 Math.max(lag.tick(latenessNanos), answers),
-                slownessNanos - slownessNanos / 8,
+                slownessNanos - slownessNanos / 16,
                 timing.isolation().toNanos() / 2);
         lastTickNanos = now;
         if (ringChanged) {
@@ -300,6 +300,36 @@ public final class Membership {
     }
 
     /**
+     * Notes the mean wait of calls that were passed on to a peer, which use other sockets and queues than pings. They also wait
+     * for the store, for memory and for merges, so they count only while the peer has no such reason, and not far more load than this node.
+     */
+    public void relayed(String peerAddress, long meanNanos, long ownLoad) {
+        Peer peer = peers.get(peerAddress);
+        NodeStatus status = peer == null ? null : peer.status;
+        NodeReport report = status == null ? null : status.report();
+        if (peer != null && status != null && report != null) {
+            boolean explained = report.doubtsStore()
+                    || report.load() > 2 * ownLoad
+                    || status.pool().triggered() > 0
+                    || status.shards().stream().anyMatch(shard -> !shard.serving() || shard.problem() != null);
+            peer.relayNanos = explained ? 0 : meanNanos - timing.failureTimeout().toNanos();
+            peer.relayedAtNanos = loop.nanoTime();
+        }
+    }
+
+    /** Calls are waiting at the peer and none has been answered, so its last figure stands. */
+    public void stillRelaying(String peerAddress) {
+        Peer peer = peers.get(peerAddress);
+        if (peer != null && isRelaying(peer)) {
+            peer.relayedAtNanos = loop.nanoTime();
+        }
+    }
+
+    private boolean isRelaying(Peer peer) {
+        return loop.nanoTime() - peer.relayedAtNanos < timing.failureTimeout().toNanos();
+    }
+
+    /**
      * Notes how long each neighbour is taking to answer, and gives the figures of those that are not prompt. One that says
      * nothing at all, or loses pings without lagging, is dead or cut off, and not slow. Called once a tick.
      */
@@ -314,7 +344,8 @@ public final class Membership {
                 peer.waits = new Waits();
             } else if (peer.watched && peer.wasMet()) {
                 if (peer.silenceAt(now) < timing.storeTimeout().toNanos()) {
-                    peer.waits.sample(Math.max(peer.answerNanos, peer.pinging ? now - peer.pingedNanos : 0));
+                    long ping = Math.max(peer.answerNanos, peer.pinging ? now - peer.pingedNanos : 0);
+ peer.waits.sample(Math.max(ping, isRelaying(peer) ? peer.relayNanos : 0));
                 }
                 if (peer.waits.highMillis() > timing.prompt().toMillis()) {
                     figures.add(new NodeReport.PeerWait(peer.address, peer.waits.lowMillis(), peer.waits.highMillis()));
@@ -495,9 +526,12 @@ public final class Membership {
      * be short of the same thing, and it could not carry more shards.
      */
     private long silenceNanos(Peer peer) {
-        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).toNanos()
-                + PATIENCE_PER_WAIT
-                        * Math.max(0, slownessNanos - timing.quickHeartbeat().toNanos());
+        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).plus(allowance()).toNanos();
+    }
+
+    /** How much longer than usual a silence must last before this node, being slow itself, concludes anything from it. */
+    Duration allowance() {
+        return Duration.ofNanos(PATIENCE_PER_WAIT * Math.max(0, slownessNanos - timing.quickHeartbeat().toNanos()));
     }
 
     /**

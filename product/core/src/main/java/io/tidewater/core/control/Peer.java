@@ -53,6 +53,11 @@ final class Peer {
     /** How long its last answer took, and its answers of late. */
     long answerNanos;
 
+    /** How much longer than a sound node would it has taken over the calls last passed on to it, and when that was. */
+    long relayNanos;
+
+    long relayedAtNanos;
+
     Waits waits = new Waits();
 
     boolean reading;

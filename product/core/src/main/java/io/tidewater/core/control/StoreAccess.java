@@ -73,7 +73,7 @@ public final class StoreAccess {
     }
 
     public boolean works() {
-        return env.store().unreachableFor().compareTo(timing.storeTimeout()) < 0
+        return env.store().unreachableFor().compareTo(timing.storeTimeout().plus(membership.allowance())) < 0
                 && doubts().noneMatch(doubt -> doubt.proven);
     }
 
@@ -151,7 +151,7 @@ public final class StoreAccess {
     }
 
     private <T> CompletableFuture<T> inTime(Doubt doubt, CompletableFuture<T> trial) {
-        return loop.resume(loop.cancelAfter(carriesBytes(doubt) ? timing.logStall() : timing.failureTimeout(), trial));
+        return loop.resume(loop.cancelAfter(carriesBytes(doubt) ? timing.logStall() : timing.failureTimeout().plus(membership.allowance()), trial));
     }
 
     private static boolean carriesBytes(Doubt doubt) {

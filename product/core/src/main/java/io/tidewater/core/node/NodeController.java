@@ -1,5 +1,6 @@
 package io.tidewater.core.node;
 
+import io.tidewater.core.connection.PeerWaits;
 import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
@@ -38,6 +39,9 @@ final class NodeController implements Claims.Listener {
     /** A survey looks at every shard, so a larger cluster is surveyed only at a tick, and without news only now and then. */
     private static final int NODES_SURVEYED_AT_ONCE = 32;
 
+    /** Fewer may all be one table's, or of a kind that takes long. */
+    private static final int CALLS_TO_JUDGE_BY = 10;
+
     private final LogRecord.Claim mine;
     private final NodeServices node;
     private final Pools pools;
@@ -48,6 +52,7 @@ final class NodeController implements Claims.Listener {
     private final LevelKeeper levels;
     private final StoreAccess storeAccess;
     private final StoreWaits storeWaits;
+    private final PeerWaits relayed;
     private final Setbacks setbacks;
     private final Placer placer;
     private final Directory directory;
@@ -74,7 +79,9 @@ final class NodeController implements Claims.Listener {
             ShardMap map,
             Membership membership,
             LevelKeeper levels,
-            Transport peers) {
+            Transport peers,
+            PeerWaits relayed) {
+        this.relayed = relayed;
         this.mine = mine;
         this.node = node;
         this.pools = pools;
@@ -290,6 +297,14 @@ final class NodeController implements Claims.Listener {
                 membership.neighbours());
         storeWaits.measureUploads(
                 isAside() || (isPlacer() && !placer.map().aside().isEmpty()));
+        long load = claims.served().stream().mapToLong(Shard::loadNow).sum();
+        relayed.read().forEach((peer, calls) -> {
+            if (calls.calls() >= CALLS_TO_JUDGE_BY) {
+                membership.relayed(peer, calls.meanNanos(), load);
+            } else if (calls.oldestNanos() > 0 && calls.calls() == 0) {
+                membership.stillRelaying(peer);
+            }
+        });
         peerWaits = membership.sampleWaits();
         if (storeWaits.doubts()
                 || peerWaits.stream()

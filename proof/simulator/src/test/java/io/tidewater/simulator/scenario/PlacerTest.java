@@ -1,5 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.tidewater.simulator.world.Rule;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,6 +122,46 @@ class PlacerTest {
         assertThat(shardsOf(slow)).isZero();
         assertThat(written).isCompleted();
         assertThat(statusAt(placer()).aside()).containsExactly(slow.address());
+    }
+
+    @Test
+    void aNodeThatAnswersPingsAtOnceAndRelayedAppendsLateIsSetAside() {
+        List<Client.Writer> writers = new ArrayList<>();
+        Machine slow = story.peersOf(placer()).getFirst();
+        story.await(slow.stop());
+        story.cluster.setSettings(Story.hasty().shards(SHARDS).gather(Duration.ofSeconds(4)).packInterval(Duration.ofMinutes(1)).sweepInterval(Duration.ofSeconds(20)).build());
+        slow.start();
+        story.until(() -> shardsOf(slow) == SHARDS / 3);
+        for (Machine relay : story.peersOf(slow)) {
+            var job = new Client(story.cluster, "job-at-" + relay, List.of(relay.address()));
+            story.confine(job, relay);
+            writers.addAll(story.await(Futures.all(IntStream.range(0, 100).mapToObj(i -> job.open(Story.ORDERS, relay + "-" + i)).toList())));
+        }
+
+        for (int second = 0; second < 12; second++) {
+            writers.forEach(writer -> writer.append(1));
+            story.pass(1);
+        }
+
+        assertThat(statusAt(placer()).aside()).containsExactly(slow.address());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void amongSlowNodesASilenceMustLastLongerButStillEndsInATakeover(boolean ofTheStore) {
+        story.cluster.machines().forEach(machine -> machine.lagBy(Duration.ofSeconds(2)));
+        story.pass(3);
+        Machine silent = story.owner();
+        if (ofTheStore) {
+            story.hold(sentBy(silent));
+        } else {
+            silent.pause();
+        }
+
+        story.pass(6);
+        assertThat(shardsOf(silent)).isEqualTo(SHARDS / 3);
+        story.pass(20);
+        assertThat(shardsOf(silent)).isZero();
     }
 
     @Test
