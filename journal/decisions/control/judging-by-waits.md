@@ -27,6 +27,13 @@ neighbours of a node whose logs are late probe the same buckets.
 
 The three guards of the last row went in together, so none has a gain of its own.
 
+**A busy node.** I first spared a node past half its capacity only if it was also busier than the median one. But loads of the last few seconds are too
+noisy to rank: in `LoadedPlacementTest` a node at its capacity measured 0.76, as did the median. Two seeds of six made 40 and 59 takeovers, where the others
+made 6 to 17. Any node past half its capacity is now left to the levelling. So in a busy cluster a slow node is emptied only once it takes in less than that.
+
+**Relayed calls** count as answers, less 1.2 s, while the peer has no other reason to keep them waiting. They changed no figure of the simulated crawl,
+where pings show the trouble first. They catch a node whose pings are prompt and whose appends are not.
+
 ## A slow node accuses later
 
 On four real nodes that all ran 20% of the time, the first false death came 3.5 s in. The old allowance looked only at the loop, which was 0 to 110 ms
@@ -35,5 +42,25 @@ eight times whatever exceeds 200 ms. Bursts on the same nodes kept answers near 
 
 Refusing outright while lagging was the simpler rule. But a survivor that always lags would then never replace a frozen node.
 
+A real run then lost two claims with nobody counted dead. The only other way to lose one is to report the store lost, so I take it that three seconds without CPU for the store's
+answers did that. The same allowance now applies there, and the next run lost none. Flow control changed between the two runs as well.
+
 The simulator still lost 12 claims, just after the crawl. Peers' handshakes had queued behind clients', and three nodes took that for a cut. A real node
 counts that queue as lag and the simulated one did not, so I mended the simulator. A peer whose own pings arrive no longer counts as long silent either.
+
+## On real nodes
+
+Four nodes shared two cores of a crowded machine. Each row is one run, of builds that differ in the append path too. The calm burst is the same run's, before the trouble.
+The trouble's start is known only to the second.
+
+| scenario | their tables served | last shard relieved after, s | burst p99, s; calm | claims lost |
+| --- | --- | --- | --- | --- |
+| `node-crawls` | 102% | 4.5 to 5.5 | 3.9; 2.9 | 4, since the takers were quicker than its own reading of the map |
+| `two-crawl` | 111% | 6.4 to 7.4 | 1.7; 3.4 | 1 |
+| `link-lossy` | 117% | 5.4 to 6.4 | 4.5; 4.3 | 0 |
+| `all-crawl`, without the allowance | 27% | back in 10 | 25; 3.7 | 3 |
+| `all-crawl`, with relays but the old flow control | 4% | back in 20 | 26; 4.2 | 2 |
+| `all-crawl`, last | 32% | back in 9 | 22; 3.0 | 0, and no shard moved |
+
+The aim of 5 s is missed by up to 2.4 s. Four of them are the window, which is what lets a stall of 4 s move nothing. The aim of 60% for `all-crawl` is missed,
+and placement is no longer the cause.

@@ -34,10 +34,17 @@ bucket. The map may be lost or deleted at any time. One object would have had to
   `Handicaps` were two, and judges only failures. `Trials` remains as the maker of its requests.
 - **A node that is cut from most others** still gives up its shards by itself, since its reports reach nobody.
 - **The rest after a failure** (`Setbacks`) is timed by the node that failed. A time in the map would be read by another node's clock.
-- **The levelling rule** and its constants are [unchanged](offered-load.md).
+- **The levelling rule** and its constants are [as before](offered-load.md), but for a wider band at rest. The band had followed the mean load, so it vanished
+  in a pause of 30 s, and one seed of six moved a shard back.
 
 `Rescues` gave turns to takeovers from nodes without a store, because a store that is slow for all silences nodes by turns. One condition
 replaced it: a node that every bucket has lately kept waiting leaves live holders alone. `OverloadTest` and `RescueTest` pass unchanged.
 
 A standby that is merely full now inherits what it has followed. [Passing its turn](recovering.md#a-full-heir) had sunk the other survivor before, and
 one that is really slow is set aside within seconds anyway.
+
+## It did not get smaller
+
+The aim was far less code. Counting `control` and the node's classes that move shards, 4,041 lines with 47 constants became about 4,560 with 45. Ten classes went.
+But the map, its election and the measuring of waits are new, and each fault that an old judge handled still has its test, and so its code. `Membership` alone is over 700 lines.
+I would next move its judging of cuts into the placer, with reports in the heartbeats.

@@ -38,7 +38,6 @@ final class Outliers {
     private final Map<Integer, Long> usualWrites;
     private final Wait usualAnswer;
     private final double usualUse;
-    private final double usualLastingUse;
     private final double usualShare;
 
     Outliers(Survey survey, Timing timing) {
@@ -67,7 +66,6 @@ final class Outliers {
                 middle(working.stream().map(node -> answersOf(node).low()), 0L),
                 middle(working.stream().map(node -> answersOf(node).high()), 0L));
         usualUse = middle(working.stream().map(Outliers::useOf), 0.0);
-        usualLastingUse = middle(working.stream().map(Outliers::lastingUseOf), 0.0);
         usualShare = middle(working.stream().map(Outliers::shareOf), 0.0);
         usualWrites = working.stream()
                 .flatMap(Outliers::writesOf)
@@ -141,11 +139,7 @@ final class Outliers {
         boolean answersLate =
                 !busier && standsOut(answersOf(node).low(), timing.prompt().multipliedBy(3), usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
-        // Its load of the moment dips after a split, and its lasting load is slow to rise, so either may show it.
-        boolean overloaded = Math.max(useOf(node), usualUse) > Placement.FREE_LOAD
-                && (useOf(node) > Placement.NOISE_IN_MOTION * usualUse
-                        || lastingUseOf(node) > Placement.NOISE_IN_MOTION * usualLastingUse);
-        return (answersLate || writesLate) && !overloaded;
+        return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
@@ -194,13 +188,6 @@ final class Outliers {
     private static double useOf(NodeStatus node) {
         NodeReport report = node.report();
         return report == null ? 0 : (double) report.load() / Placement.capacityOf(node);
-    }
-
-    private static double lastingUseOf(NodeStatus node) {
-        return (double) node.shards().stream()
-                        .mapToLong(NodeStatus.ShardStatus::load)
-                        .sum()
-                / Placement.capacityOf(node);
     }
 
     /** Its part of the hash space for its size, in units that serve only to compare nodes. */

@@ -57,7 +57,7 @@ public final class Placement {
      * A steady load measures some percent apart from time to time, so the taker's is taken to be higher. The allowance
      * grows once shards have come to rest, or noise would sooner or later set off every move that had just failed the test.
      */
-    static final double NOISE_IN_MOTION = 1.05;
+    private static final double NOISE_IN_MOTION = 1.05;
 
     private static final double NOISE_AT_REST = 1.2;
 
@@ -125,9 +125,11 @@ public final class Placement {
          * and load is too lumpy to even out finely. One that is past its capacity by more than noise gets no slack.
          */
         double slack() {
-            return excess() < NOISE_IN_MOTION
-                    ? Math.min(1, excessOf(allLoad, allCapacity)) * (atRest ? SLACK_AT_REST : 1)
-                    : 0;
+            double mean = Math.min(1, excessOf(allLoad, allCapacity));
+            double atOthers = seats.values().stream().filter(seat -> !seat.equals(this)).mapToDouble(Seat::excess).max().orElse(0);
+            // Without the busiest of the others, a load that ebbs for a moment would have its moves undone.
+            double slack = atRest ? Math.max(SLACK_AT_REST * mean, atOthers) : mean;
+            return excess() < NOISE_IN_MOTION ? slack : 0;
         }
     }
 
@@ -311,7 +313,7 @@ public final class Placement {
                 return;
             }
             // One that lacks its share of the hash space, as a new node does, is no matter of lumpy load.
-            boolean lacksItsShare = taker.level() < FAIR_SHARE - BAND;
+            boolean lacksItsShare = taker.level() < (atRest ? FAIR_SHARE / 2 : FAIR_SHARE - BAND);
             // While the load is rising, it still measures less than it is.
             if (mostAreFull && !lacksItsShare && !(atRest && taker.excess() < 1)) {
                 return;

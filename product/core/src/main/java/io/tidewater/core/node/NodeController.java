@@ -65,6 +65,7 @@ final class NodeController implements Claims.Listener {
     private List<NodeReport.PeerWait> peerWaits = List.of();
     private NodeStatus self;
     private Survey survey;
+    private long load;
     private long beat;
     private long reviewDueNanos;
     private boolean draining;
@@ -173,7 +174,7 @@ final class NodeController implements Claims.Listener {
         List<Shard> served = claims.served();
         return new NodeReport(
                 placer.map().number(),
-                served.stream().mapToLong(Shard::loadNow).sum(),
+                load,
                 peerWaits,
                 storeWaits.figures(),
                 storeWaits.doubts(),
@@ -297,7 +298,8 @@ final class NodeController implements Claims.Listener {
                 membership.neighbours());
         storeWaits.measureUploads(
                 isAside() || (isPlacer() && !placer.map().aside().isEmpty()));
-        long load = claims.served().stream().mapToLong(Shard::loadNow).sum();
+        // It fades over ten seconds, since the halves of a shard that has just split begin to count from nothing.
+        load = Math.max(load - load / 100, claims.served().stream().mapToLong(Shard::loadNow).sum());
         relayed.read().forEach((peer, calls) -> {
             if (calls.calls() >= CALLS_TO_JUDGE_BY) {
                 membership.relayed(peer, calls.meanNanos(), load);
