@@ -31,6 +31,9 @@ The three guards of the last row went in together, so none has a gain of its own
 noisy to rank: in `LoadedPlacementTest` a node at its capacity measured 0.76, as did the median. Two seeds of six made 40 and 59 takeovers, where the others
 made 6 to 17. Any node past half its capacity is now left to the levelling. So in a busy cluster a slow node is emptied only once it takes in less than that.
 
+**A flood.** Seven seconds into `overload-twice` on two real nodes, one answered in 124 ms and was emptied onto the other, which was as flooded. Late answers now
+count for nothing while a node has twice its usual load, and one of two nodes must take 400 ms. That run was not repeated.
+
 **Relayed calls** count as answers, less 1.2 s, while the peer has no other reason to keep them waiting. They changed no figure of the simulated crawl,
 where pings show the trouble first. They catch a node whose pings are prompt and whose appends are not.
 

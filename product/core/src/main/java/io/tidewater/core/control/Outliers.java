@@ -136,8 +136,9 @@ final class Outliers {
     private boolean isOutlier(NodeStatus node) {
         boolean busier =
                 useOf(node) > Math.max(SLIGHT_USE, TIMES_SLOWER * usualUse) || shareOf(node) > MOST_SHARES * usualShare;
-        boolean answersLate =
-                !busier && standsOut(answersOf(node).low(), timing.prompt().multipliedBy(3), usualAnswer.high());
+        // Of two nodes, the other would carry double, on its own word.
+        Duration harmless = able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
+        boolean answersLate = !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmless, usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
         return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
@@ -188,6 +189,12 @@ final class Outliers {
     private static double useOf(NodeStatus node) {
         NodeReport report = node.report();
         return report == null ? 0 : (double) report.load() / Placement.capacityOf(node);
+    }
+
+    /** In a flood some node is the first to be late, and the others have no more room than it has. */
+    private static boolean isSurging(NodeStatus node) {
+        double lasting = node.shards().stream().mapToDouble(shard -> (double) shard.load()).sum();
+        return useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
     }
 
     /** Its part of the hash space for its size, in units that serve only to compare nodes. */

@@ -44,6 +44,7 @@ class PlacementTest {
     private final Map<String, Long> uploads = new HashMap<>();
     private final Map<String, Long> epochs = new HashMap<>();
     private final ShardMap known = new ShardMap(ROOTS);
+    private int surge = 1;
     private boolean recovering;
     private ClusterMap map = ClusterMap.empty(0);
 
@@ -243,6 +244,27 @@ class PlacementTest {
         answerIn(300, "n3");
 
         assertThat(settle(false)).isZero();
+    }
+
+    @Test
+    void norIsTheFirstToBeLateInAFlood() {
+        growTo(3);
+        known.shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 100));
+        answerIn(150, "n1");
+        assertThat(destinations()).hasSize(4);
+
+        surge = 3;
+        assertThat(destinations()).isEmpty();
+    }
+
+    @Test
+    void ofTwoNodesOneIsEmptiedOnlyIfItIsFarBehind() {
+        growTo(2);
+        answerIn(150, "n1");
+        assertThat(destinations()).isEmpty();
+
+        answerIn(1_000, "n1");
+        assertThat(destinations()).hasSize(6);
     }
 
     @Test
@@ -484,7 +506,7 @@ class PlacementTest {
         List<ShardId> shards = owned.get(node);
         return new NodeReport(
                 map.number(),
-                shards.stream().flatMapToLong(this::loadsIn).sum(),
+                surge * shards.stream().flatMapToLong(this::loadsIn).sum(),
                 answers.values().stream()
                         .filter(wait -> !wait.address().equals(node))
                         .toList(),
