@@ -312,7 +312,8 @@ public final class Membership {
                     || report.load() > 2 * ownLoad
                     || status.pool().triggered() > 0
                     || status.shards().stream().anyMatch(shard -> !shard.serving() || shard.problem() != null);
-            peer.relayNanos = explained ? 0 : meanNanos - timing.failureTimeout().toNanos();
+            peer.relayNanos =
+                    explained ? 0 : meanNanos - timing.failureTimeout().toNanos();
             peer.relayedAtNanos = loop.nanoTime();
         }
     }
@@ -345,7 +346,7 @@ public final class Membership {
             } else if (peer.watched && peer.wasMet()) {
                 if (peer.silenceAt(now) < timing.storeTimeout().toNanos()) {
                     long ping = Math.max(peer.answerNanos, peer.pinging ? now - peer.pingedNanos : 0);
- peer.waits.sample(Math.max(ping, isRelaying(peer) ? peer.relayNanos : 0));
+                    peer.waits.sample(Math.max(ping, isRelaying(peer) ? peer.relayNanos : 0));
                 }
                 if (peer.waits.highMillis() > timing.prompt().toMillis()) {
                     figures.add(new NodeReport.PeerWait(peer.address, peer.waits.lowMillis(), peer.waits.highMillis()));
@@ -526,12 +527,15 @@ public final class Membership {
      * be short of the same thing, and it could not carry more shards.
      */
     private long silenceNanos(Peer peer) {
-        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).plus(allowance()).toNanos();
+        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout())
+                .plus(allowance())
+                .toNanos();
     }
 
     /** How much longer than usual a silence must last before this node, being slow itself, concludes anything from it. */
     Duration allowance() {
-        return Duration.ofNanos(PATIENCE_PER_WAIT * Math.max(0, slownessNanos - timing.quickHeartbeat().toNanos()));
+        return Duration.ofNanos(PATIENCE_PER_WAIT
+                * Math.max(0, slownessNanos - timing.quickHeartbeat().toNanos()));
     }
 
     /**

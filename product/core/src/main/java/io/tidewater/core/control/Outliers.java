@@ -138,7 +138,8 @@ final class Outliers {
                 useOf(node) > Math.max(SLIGHT_USE, TIMES_SLOWER * usualUse) || shareOf(node) > MOST_SHARES * usualShare;
         // Of two nodes, the other would carry double, on its own word.
         Duration harmless = able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
-        boolean answersLate = !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmless, usualAnswer.high());
+        boolean answersLate =
+                !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmless, usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
         return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
@@ -193,7 +194,9 @@ final class Outliers {
 
     /** In a flood some node is the first to be late, and the others have no more room than it has. */
     private static boolean isSurging(NodeStatus node) {
-        double lasting = node.shards().stream().mapToDouble(shard -> (double) shard.load()).sum();
+        double lasting = node.shards().stream()
+                .mapToDouble(shard -> (double) shard.load())
+                .sum();
         return useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
     }
 

@@ -126,9 +126,13 @@ public final class Placement {
          */
         double slack() {
             double mean = Math.min(1, excessOf(allLoad, allCapacity));
-            double atOthers = seats.values().stream().filter(seat -> !seat.equals(this)).mapToDouble(Seat::excess).max().orElse(0);
+            double atOthers = seats.values().stream()
+                    .filter(seat -> !seat.equals(this))
+                    .mapToDouble(Seat::excess)
+                    .max()
+                    .orElse(0);
             // Without the busiest of the others, a load that ebbs for a moment would have its moves undone.
-            double slack = atRest ? Math.max(SLACK_AT_REST * mean, atOthers) : mean;
+            double slack = atRest ? SLACK_AT_REST * Math.max(mean, atOthers) : mean;
             return excess() < NOISE_IN_MOTION ? slack : 0;
         }
     }

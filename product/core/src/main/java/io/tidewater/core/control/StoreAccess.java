@@ -151,7 +151,11 @@ public final class StoreAccess {
     }
 
     private <T> CompletableFuture<T> inTime(Doubt doubt, CompletableFuture<T> trial) {
-        return loop.resume(loop.cancelAfter(carriesBytes(doubt) ? timing.logStall() : timing.failureTimeout().plus(membership.allowance()), trial));
+        return loop.resume(loop.cancelAfter(
+                carriesBytes(doubt)
+                        ? timing.logStall()
+                        : timing.failureTimeout().plus(membership.allowance()),
+                trial));
     }
 
     private static boolean carriesBytes(Doubt doubt) {

@@ -104,7 +104,14 @@ public final class Node {
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
                             controller = new NodeController(
-                                    claim, services, pools, new ShardMap(cluster.roots()), membership, levels, peers, relaying.waits());
+                                    claim,
+                                    services,
+                                    pools,
+                                    new ShardMap(cluster.roots()),
+                                    membership,
+                                    levels,
+                                    peers,
+                                    relaying.waits());
                             return membership.join(cluster);
                         },
                         env.loop())

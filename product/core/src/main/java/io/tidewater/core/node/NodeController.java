@@ -1,6 +1,5 @@
 package io.tidewater.core.node;
 
-import io.tidewater.core.connection.PeerWaits;
 import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
@@ -11,6 +10,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
+import io.tidewater.core.connection.PeerWaits;
 import io.tidewater.core.control.Directory;
 import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
@@ -299,7 +299,9 @@ final class NodeController implements Claims.Listener {
         storeWaits.measureUploads(
                 isAside() || (isPlacer() && !placer.map().aside().isEmpty()));
         // It fades over ten seconds, since the halves of a shard that has just split begin to count from nothing.
-        load = Math.max(load - load / 100, claims.served().stream().mapToLong(Shard::loadNow).sum());
+        load = Math.max(
+                load - load / 100,
+                claims.served().stream().mapToLong(Shard::loadNow).sum());
         relayed.read().forEach((peer, calls) -> {
             if (calls.calls() >= CALLS_TO_JUDGE_BY) {
                 membership.relayed(peer, calls.meanNanos(), load);

@@ -1,8 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.tidewater.simulator.world.Rule;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +15,7 @@ import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -129,13 +127,20 @@ class PlacerTest {
         List<Client.Writer> writers = new ArrayList<>();
         Machine slow = story.peersOf(placer()).getFirst();
         story.await(slow.stop());
-        story.cluster.setSettings(Story.hasty().shards(SHARDS).gather(Duration.ofSeconds(4)).packInterval(Duration.ofMinutes(1)).sweepInterval(Duration.ofSeconds(20)).build());
+        story.cluster.setSettings(Story.hasty()
+                .shards(SHARDS)
+                .gather(Duration.ofSeconds(4))
+                .packInterval(Duration.ofMinutes(1))
+                .sweepInterval(Duration.ofSeconds(20))
+                .build());
         slow.start();
         story.until(() -> shardsOf(slow) == SHARDS / 3);
         for (Machine relay : story.peersOf(slow)) {
             var job = new Client(story.cluster, "job-at-" + relay, List.of(relay.address()));
             story.confine(job, relay);
-            writers.addAll(story.await(Futures.all(IntStream.range(0, 100).mapToObj(i -> job.open(Story.ORDERS, relay + "-" + i)).toList())));
+            writers.addAll(story.await(Futures.all(IntStream.range(0, 100)
+                    .mapToObj(i -> job.open(Story.ORDERS, relay + "-" + i))
+                    .toList())));
         }
 
         for (int second = 0; second < 12; second++) {
