@@ -24,6 +24,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Stored records have types of their own](decisions/log/stored-types.md)
 - [The upgrade to format 3 stops every node once, and claims every shard](decisions/log/upgrade-to-format-3.md)
 - [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md)
+- [When a log moves to another bucket](decisions/log/when-a-log-moves.md)
 
 ### A shard's streams, packs and merges
 
@@ -33,6 +34,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Finding orphans by number](decisions/shard/finding-orphans.md) How are uncommitted uploads found? (superseded)
 - [Passes on idle nodes](decisions/shard/idle-nodes-take-passes.md) Should idle nodes encode for busy ones? (superseded)
 - [A shard and its node share nothing mutable](decisions/shard/leases.md)
+- [Listing a million tables without writing to their logs](decisions/shard/listing-without-writes.md)
 - [A pass over thousands of partitions](decisions/shard/many-partitions.md) What does a pass over thousands of partitions hold? (superseded)
 - [One scheduler, by deadline](decisions/shard/one-scheduler.md) What goes first?
 - [Overload that ends](decisions/shard/overload.md) Why did a node that fell behind stay behind? (superseded in part)
@@ -40,6 +42,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [When rows become columns](decisions/shard/rows-to-columns.md) Can a burst copy pages? (superseded)
 - [Stuck work, and state that only grows](decisions/shard/stalls-and-state.md) How is stuck work shown, and state bounded?
 - [The last 150 ms of a burst with a node dead](decisions/shard/standing-back.md) Should background work pause for a burst? (superseded)
+- [The node pulls: credit from free row memory, in fair shares](decisions/shard/the-node-pulls.md)
 
 ### Changing and publishing tables
 
@@ -94,16 +97,20 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Stock readers
 
+- [A receipt's DuckDB relation reads its files on demand](decisions/readers/duckdb-over-files.md)
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
 - [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md)
 
 ### Clients
 
+- [A job has one connection, and nodes relay its appends](decisions/clients/a-job-has-one-connection.md)
 - [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
+- [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
+- [A stream that is behind joins its batches](decisions/clients/joined-backlogs.md)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
-- [One connection, with a reply for each call](decisions/clients/one-connection.md) Why one WebSocket, with credits and a reply for each call?
+- [One connection, with a reply for each call](decisions/clients/one-connection.md)
 - [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
 - [A checkpoint, seal or scan waits for its own client's batches](decisions/clients/reads-wait-for-own-batches.md)
 - [One set of value rules, and how Python follows them without a copy](decisions/clients/value-rules.md) How does Python follow the value rules without a copy?
@@ -183,6 +190,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Nodes that were stopped one just after another left no sign of how long a log was](bugs/log/close-stops-forget-positions.md)
 - [Going back in the middle of a roll fenced live writers](bugs/log/going-back-fences-writers.md)
+- [A full tablet's merges waited behind its rows](bugs/log/merges-behind-waiting-rows.md)
 - [N45: With one bucket down, a split shard in another could not change owner](bugs/log/n45-split-shard-needs-its-parents-bucket.md)
 - [`probes/0` was both an object and a folder](bugs/log/probe-hides-marks.md)
 - [Nodes ignored what release 0.1's heartbeats showed of a short log](bugs/log/short-log-unseen-at-the-upgrade.md)
@@ -209,6 +217,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Changing and publishing tables
 
+- [A repeat of a holder's earlier commit was told that it was not stored](bugs/table/earlier-commit-called-not-stored.md)
 - [K8: a look-up that could not get its version in 3 s answered with the last one](bugs/table/k8-stale-look-up.md)
 - [K9: with every node down, the stored table could be an hour old](bugs/table/k9-stored-table-an-hour-old.md)
 - [K13: clocks that differed shortened the life of a receipt](bugs/table/k13-wrong-clocks-shorten-receipts.md)

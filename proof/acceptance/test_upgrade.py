@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import threading
 import urllib.request
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from frail import FrailCluster, StoreRequest, behave
-from harness import LAUNCHER, PATIENCE_S, wait_until
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, wait_until
 from releases import last_release
 from repairs import TABLE, Writer, copy, notes, post, stop_nodes
 from steady_load import steady_load
@@ -83,7 +84,10 @@ def test_a_bucket_that_is_down_puts_the_upgrade_off_and_old_nodes_can_carry_on(f
     frail.proxy.mischief = behave
     frail.launcher = str(old / "tidewater")
     frail.start_nodes()
-    assert notes(frail) == ["kept"]
+    # Clients are upgraded after nodes, so it is the last release's that reads.
+    scan = [frail.launcher, "scan", TABLE, "--format", "jsonl"]
+    rows = subprocess.check_output(scan, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S)
+    assert [json.loads(row) for row in rows.splitlines()] == [{"note": "kept"}]
 
 
 @pytest.mark.usefixtures("old")
