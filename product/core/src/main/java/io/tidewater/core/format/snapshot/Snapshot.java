@@ -126,7 +126,7 @@ public record Snapshot(
                 promisedUntilMillis,
                 ration,
                 fences,
-                chain,
+                chain(),
                 lineage,
                 tombstones,
                 estates,
@@ -140,7 +140,7 @@ public record Snapshot(
 
     /** It lies with the log that follows it. */
     public LogFolder folder() {
-        return chain.last().folderOf(shard.name());
+        return chain().last().folderOf(shard.name());
     }
 
     public String key() {
