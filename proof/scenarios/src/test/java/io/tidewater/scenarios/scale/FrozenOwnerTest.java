@@ -138,7 +138,7 @@ class FrozenOwnerTest {
                         && await(rig.store()
                                         .list(
                                                 Keys.logOf(before.shard()),
-                                                Keys.log(before.shard(), heldPosition.get() - 1),
+                                                before.folder().logAfter(heldPosition.get() - 1),
                                                 1))
                                 .isEmpty());
         List<Member> strangers = rig.cluster().nodes().stream()
