@@ -247,7 +247,9 @@ final class Backlog {
             survey();
             double free = fractionFree();
             double most = hasCheckpoints.getAsBoolean() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
-            most += Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / settings.memoryBytes());
+            // A few rows fill no socket, and must not wait for a large batch that is stuck on its way.
+            double ofATurn = Math.min(1, (double) waitingBytes / Turn.BYTES);
+            most += ofATurn * Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / settings.memoryBytes());
             return !stranded && free >= 0 && free < most * greedOf(table, waitingBytes);
         }
 

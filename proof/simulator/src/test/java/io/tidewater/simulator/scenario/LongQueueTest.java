@@ -74,6 +74,7 @@ class LongQueueTest {
         upload.lift();
         story.pass(5);
 
+        assertThat(answered(replies)).isEqualTo(QUEUED);
         assertThat(story.owner()).isEqualTo(owner);
         var next = story.hold(uploadingTheNextPack());
         story.ask(owner, append(table, token, 1, 3 * LARGE));
