@@ -30,10 +30,8 @@ class StrangersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStrangerAtADeadOwnersAddressIsNoMember(boolean onACopy) {
-        // A simulated client does not check whom it dials, so it must hear the news from its first node, which stays
-        // up.
-        story.freezeOwner().wake();
-        story.pass(5);
+        // The client met the first node while it was alone, and a stranger in a lone node's place passes for a restart.
+        story.await(story.client.router().ask(new Call.GetRoutes(List.of(), 0)));
         story.write(5);
         Machine dead = story.owner();
         dead.kill();
@@ -47,8 +45,6 @@ class StrangersTest {
                 assertThat(addressesIn(statusOf(member))).hasSize(2).doesNotContain(dead.address());
             }
             assertServesAlone(stranger, dead.address());
-            // The client may know no other address, and what is tested is where the members send it.
-            story.cluster.network().cut(story.client.host().name(), dead.address());
             story.await(story.open("job").append(5));
             assertThat(story.await(story.client.scan(Story.ORDERS, false))).isEqualTo(10);
         }

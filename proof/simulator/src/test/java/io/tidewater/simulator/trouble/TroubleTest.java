@@ -23,6 +23,7 @@ class TroubleTest {
     private static final double ORDINARY_APPEND = 1;
     private static final Map<Integer, Double> CALM_BURSTS = new ConcurrentHashMap<>();
     private static final Map<Integer, Overload> OVERLOADS = new ConcurrentHashMap<>();
+    private static final Map<Integer, Figures> CRAWLS = new ConcurrentHashMap<>();
 
     @Test
     void withoutTroubleEverythingIsServedAndNothingMoves() {
@@ -76,20 +77,31 @@ class TroubleTest {
         });
     }
 
+    private static Figures allCrawl(int nodes) {
+        return CRAWLS.computeIfAbsent(nodes, _ -> {
+            var rig = new Rig(nodes);
+            return rig.run(() ->
+                    rig.cluster.machines().forEach(node -> node.crawl(Duration.ofMillis(20), Duration.ofMillis(80))));
+        });
+    }
+
+    @Test
+    void nodesThatAllCrawlKeepTheirClaimsAndRecover() {
+        Figures figures = allCrawl(NODES);
+
+        assertThat(figures.events().claimsLost()).as("claims lost").isZero();
+        assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(10);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "K33: nodes that are all slow depose each other",
+            value = "K33: nodes that are all slow serve too little",
             withExceptions = MultipleFailuresError.class)
-    void nodesThatAllCrawlServeWhatTheyCanAndKeepTheirClaims() {
-        var rig = new Rig(NODES);
-        Figures figures = rig.run(
-                () -> rig.cluster.machines().forEach(node -> node.crawl(Duration.ofMillis(20), Duration.ofMillis(80))));
+    void nodesThatAllCrawlServeWhatTheyCan() {
+        Figures figures = allCrawl(NODES);
 
-        assertSoftly(limits -> {
-            limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.6);
-            limits.assertThat(figures.events().claimsLost()).as("claims lost").isZero();
-            limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(10);
-        });
+        assertSoftly(
+                limits -> limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.6));
     }
 
     @Test
