@@ -29,7 +29,7 @@ final class Link implements Dialer.Receiver {
     private static final long SPARE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. */
-    private static final Duration GATHERING = Duration.ofMillis(20);
+    private static final Duration GATHERING = Duration.ofMillis(5);
 
     private static final int CROWD = 8;
 

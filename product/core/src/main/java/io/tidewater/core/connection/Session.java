@@ -14,6 +14,8 @@ import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.api.time.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final Duration HOLD = Duration.ofMillis(25);
 
     private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
     private static final long LOOK_AT_DEADLINES_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -60,7 +64,7 @@ public final class Session {
     private long lookedNanos;
     private boolean midFrame;
     private boolean watched;
-    private boolean unflushed;
+    private Scheduler.@Nullable Timer hold;
     private boolean flushDue;
     private boolean closed;
 
@@ -147,7 +151,7 @@ public final class Session {
 
     /**
      * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their
-     * acknowledgements wait for the last of them, or for the next write, which is a keep-alive at the latest.
+     * acknowledgements wait for the last of them, but not beyond {@link #HOLD}: one slow log must not delay the others.
      */
     private static final class Company {
         int unanswered;
@@ -478,7 +482,7 @@ public final class Session {
         Company others = entry.company;
         if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
             pipe.write(new Frame.Answer(entry.id, reply));
-            unflushed = true;
+            flushAfterHold();
         } else {
             send(new Frame.Answer(entry.id, reply));
         }
@@ -519,9 +523,18 @@ public final class Session {
         }
     }
 
+    private void flushAfterHold() {
+        if (hold == null) {
+            hold = sessions.loop.schedule(HOLD, this::flush);
+        }
+    }
+
     void flush() {
         flushDue = false;
-        unflushed = false;
+        if (hold != null) {
+            hold.cancel();
+            hold = null;
+        }
         sentNanos = sessions.loop.nanoTime();
         if (!closed) {
             sessions.addNews(this, pipe);
@@ -531,9 +544,7 @@ public final class Session {
 
     /** Returns whether there is more to watch. */
     boolean tick(long now) {
-        if (unflushed && isIdle()) {
-            flushSoon();
-        } else if (!isIdle() && now - sentNanos >= KEEP_ALIVE_NANOS) {
+        if (!isIdle() && now - sentNanos >= KEEP_ALIVE_NANOS) {
             send(new Frame.Alive(0));
         }
         if (now - lookedNanos >= LOOK_AT_DEADLINES_NANOS) {
