@@ -160,11 +160,21 @@ final class PassedCalls {
         }
         peer.lost &= node.routes.current().nodes().contains(peer.address);
         if (peer.lost && !peer.probing) {
-            peer.probing = true;
-            transport.send(peer.address, List.of(PROBE)).whenCompleteAsync((_, _) -> peer.probing = false, loop);
+            probe(peer);
         }
         reportWaits(peer, now);
         return peer.lost || peer.silent || !peer.underWay.isEmpty();
+    }
+
+    /** The connection that failed may have been the peer's other one, so no news of this one's health need ever come. */
+    private void probe(Peer peer) {
+        peer.probing = true;
+        loop.resume(transport.send(peer.address, List.of(PROBE))).whenComplete((_, thrown) -> {
+            peer.probing = false;
+            if (thrown == null) {
+                changed(peer.address, Health.UP);
+            }
+        });
     }
 
     /** A former owner that is heard answers its calls itself. */
