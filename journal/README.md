@@ -379,6 +379,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A Python reader that had raised ended cleanly when it was read on](bugs/clients/reader-ends-cleanly-after-an-error.md)
 - [An append that was refused in a callback lost its rows with exit 0](bugs/clients/refused-append-only-logged.md)
 - [Refusing `routes` could end a node's own feed of routes](bugs/clients/refused-routes-end-the-feed.md)
+- [A relay gave an owner up for good](bugs/clients/relay-gave-an-owner-up-for-good.md)
 - [A `MultiDict` kept only the last value of a repeated key](bugs/clients/repeated-keys-in-a-mapping.md)
 - [A Java job that timed out and resumed was told that its rows might be lost](bugs/clients/resume-after-a-deadline.md)
 - [A PySpark job that left its stream open succeeded without its rows](bugs/clients/spark-task-drops-its-rows.md)

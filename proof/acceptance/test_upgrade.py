@@ -12,7 +12,7 @@ import pytest
 from frail import FrailCluster, StoreRequest, behave
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, wait_until
 from releases import last_release
-from repairs import TABLE, Writer, copy, notes, post, stop_nodes
+from repairs import TABLE, Writer, copy, post, stop_nodes
 from steady_load import steady_load
 from test_buckets import TWO
 
