@@ -14,19 +14,20 @@ from math import inf
 from urllib.parse import urlsplit
 
 from history_check.cluster import STORE, Cluster, Quirks, link
+from history_check.load import reads
 from history_check.load.client import Client
 from history_check.load.wire import Wire
 
 QUICK = [
     "freeze",
-    "kill",
-    "cut",
+    "kill the placer",
+    "cut the placer",
     "stop",
     "wipe",
-    "freeze",
+    "freeze the placer",
     "kill the store",
-    "cut",
-    "freeze",
+    "isolate the placer",
+    "slow bucket",
     "kill all",
     "add a bucket",
     "cut a link",
@@ -41,8 +42,10 @@ QUICK = [
 ]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
+AT_THE_PLACER = " the placer"
 NOT_FOR_OLD_BUILDS = {"false successes", "stranger", "copy", "clock ahead", "clock behind", "other settings"}
 CALM_SECONDS = 10
+SLOW_BUCKET_SECONDS = 8
 RECOVERY_SECONDS = 60
 # More than the quick `retention` and `history`, so that a node that trusted its clock would delete at once.
 CLOCK_ERROR_SECONDS = 30
@@ -59,8 +62,10 @@ class Faults:
         longest_freeze: float,
         upgrade_after: float | None,
         one_round: slice | None,
+        only: list[str],
     ) -> None:
-        """With `one_round`, the load ends when it has met that part of the kinds."""
+        """With `one_round`, the load ends when it has met that part of the kinds. `only` replaces the list of kinds."""
+        self._only = only
         self._one_round = one_round
         self._longest_freeze = longest_freeze
         self._upgrade_after = upgrade_after
@@ -94,12 +99,13 @@ class Faults:
         recorder = self._client.recorder
         upgrade_at = recorder.now() + (self._upgrade_after or inf)
         kinds = [(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]
+        kinds = [(each, 0 if each in QUICK else CALM_SECONDS) for each in self._only] or kinds
         for fault, calm in kinds[self._one_round] if self._one_round else cycle(kinds):
             # It waits until all serve, or a slow machine would see faults and no work.
             self.await_service(RECOVERY_SECONDS)
             if self._client.stopping.wait(1 + calm) or not self._client.pause(4):
                 break
-            node = random.choice(self._nodes)
+            node = self._placer() if fault.endswith(AT_THE_PLACER) else random.choice(self._nodes)
             if recorder.now() > upgrade_at and (old := self._cluster.old_nodes()):
                 fault, node = "roll" if self._cluster.rolls else "upgrade", old[0]
                 upgrade_at += self._upgrade_after or inf
@@ -110,10 +116,16 @@ class Faults:
         while old := self._cluster.old_nodes():
             self._record("roll" if self._cluster.rolls else "upgrade", old[0])
 
+    def _placer(self) -> str:
+        """Any node while none is named, as in an older build."""
+        names = dict(zip(self._cluster.urls, self._nodes, strict=True))
+        placer = reads.find_placer(self._client)
+        return names[placer] if placer else random.choice(self._nodes)
+
     def _record(self, fault: str, node: str) -> None:
         event = self._client.recorder.begin("fault", {"fault": fault, "node": node}, "")
         with suppress(FileNotFoundError):  # it is being started again
-            self._inflict(fault, node)
+            self._inflict(fault.removesuffix(AT_THE_PLACER), node)
         self.await_service(RECOVERY_SECONDS, "/healthz")
         self._client.recorder.finish(event, {})
 
@@ -168,6 +180,11 @@ class Faults:
                 with self._frozen(random.choice(self._cluster.buckets)):
                     self._inflict("kill", node)
                     self._client.stopping.wait(random.choice([3, 6, 12]))
+            case "slow bucket":
+                bucket = random.choice(self._cluster.buckets)
+                self._cluster.send(bucket, signal.SIGUSR1)
+                self._client.stopping.wait(SLOW_BUCKET_SECONDS)
+                self._cluster.send(bucket, signal.SIGUSR2)
             case "stranger" | "copy":
                 self._impersonate(node, by_a_copy=fault == "copy")
             case "clock ahead":

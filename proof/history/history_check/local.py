@@ -15,7 +15,7 @@ from pathlib import Path
 from history_check.cli import add_load_options, load_in
 from history_check.cluster import ADDED_BUCKET, Cluster, Shape
 from history_check.crowding import recording_crowds
-from history_check.faults import Faults
+from history_check.faults import AFTER_A_CALM, QUICK, Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
 from history_check.load.wire import Wire
@@ -60,14 +60,18 @@ def main() -> int:
         client = Client(Wire(cluster.urls, cluster.token, cluster.ca_file), recorder)
         stages = options.nodes + 2 if options.roll_from else 2
         upgrade_after = options.seconds / stages if old_build else None
-        faults = Faults(client, cluster, options.longest_freeze, upgrade_after, options.every_fault)
+        faults = Faults(client, cluster, options.longest_freeze, upgrade_after, options.every_fault, options.fault)
         if not faults.await_service(SETTLE_SECONDS):
             raise SystemExit(f"error: the cluster did not start: see its logs in {folder}")
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
         store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
         terms = Terms(0.1, 0.1, history_seconds, options.most_wait, upgraded=from_first_release)
-        load = replace(load_in(options, merges_soon=quick), until_stopped=bool(options.every_fault))
+        load = replace(
+            load_in(options, merges_soon=quick),
+            until_stopped=bool(options.every_fault),
+            batch_jobs=not options.upgrade_from,
+        )
         try:
             with recording_crowds(recorder) if options.busy_machine else nullcontext():
                 Workload(client, load, store).run(SETTLE_SECONDS, terms, faults.start)
@@ -102,6 +106,9 @@ def _options() -> argparse.Namespace:
         type=_part,
         metavar="PART/PARTS",
         help="the load lasts until it has met each kind of fault, or each in one part of the list",
+    )
+    parser.add_argument(
+        "--fault", action="append", default=[], choices=sorted({*QUICK, *AFTER_A_CALM}), help="only these, in turn"
     )
     parser.add_argument("--busy-machine", action="store_true", help="time with no core to spare is no part of a wait")
     parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")

@@ -14,6 +14,8 @@ TERMS = {
 }
 DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
+OUTPUT = {"table": "web.visits", "table_id": "visits-id"}
+SMALL, STAGED, OUSTED = [6, 1, 1, 66], [7, 4, 4, 77], [8, 2, 2, 88]
 
 
 def rows(*batches: list[int]) -> Json:
@@ -62,6 +64,7 @@ class Story(dict[str, Event]):
         self._replace_the_writer()
         self._change_owner_and_schema()
         self._drop_a_table()
+        self._run_batch_jobs()
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
         self._add("retried", "retried", {"op": "seal"})
@@ -138,6 +141,32 @@ class Story(dict[str, Event]):
         self._add("drop", "drop_table", DROPPED, {"result": "done"})
         self._add("late create", "create_table", DROPPED, error("no_such_table"))
         self._add("listing", "listing", {}, {"result": "tables", "names": ["web.clicks"]})
+
+    def _run_batch_jobs(self) -> None:
+        """One copy commits and is fenced. The other is killed as it commits parts, and a third finds them stored."""
+        self._add("create the output", "create_table", OUTPUT, {"result": "table"})
+        self._hold("first holder", 0, None)
+        self._commit("small commit", SMALL, 1, "first holder", "first checkpoint", FIRST, {"result": "appended"})
+        self._hold("second holder", 1, "cursor-6")
+        self._commit("fenced commit", OUSTED, 2, "first holder", "checkpoint", SECOND, error("transaction_fenced"))
+        self._commit("staged commit", STAGED, 2, "second holder", "checkpoint", SECOND, {"result": "no_reply"})
+        self._hold("third holder", 2, "cursor-7")
+        self._scan("output scan", SMALL, STAGED, table=OUTPUT["table"])
+        shown: Json = version("v4", 2) | {"table_id": OUTPUT["table_id"]}
+        shown["snapshots"][0].update(rows=1, added_rows=1)
+        shown["snapshots"][1].update(added_rows=4, added="", totals="0:1")
+        self._add("output look-up", "lookup", {"table": OUTPUT["table"], "fresh": False, "whole": True}, shown)
+
+    def _hold(self, name: str, commits: int, cursor: str | None) -> None:
+        self._add(name, "open_transaction", OUTPUT, {"result": "opened", "commits": commits, "cursor": cursor})
+
+    def _commit(
+        self, name: str, batch: list[int], number: int, holder: str, checkpoint: str, new: list[int], reply: Json
+    ) -> None:
+        place = {"stream": "job", "life": 0, "token": None, "number": number, "offset": number - 1, "parts": 0}
+        contents = {"batch": batch[0], "count": batch[1], "digest": batch[3], "cursor": f"cursor-{batch[0]}"}
+        run = {"source": "clicks-id", "opened": self[holder].done, "began": self[checkpoint].sent, "inputs": [new]}
+        self._add(name, "commit", OUTPUT | place | contents | run | {"spoiled": False}, reply)
 
     def _add(self, name: str, kind: str, request: Json, reply: Json | None = None) -> None:
         self[name] = Event(kind, len(self), len(self) + 0.5, dict(request), reply or {}, direct=True)

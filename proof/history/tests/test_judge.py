@@ -6,7 +6,23 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from story import FENCED, FIRST, REFUSED, SECOND, UNKNOWN, Story, error, receipt, rows, schema, table, version
+from story import (
+    FENCED,
+    FIRST,
+    OUSTED,
+    REFUSED,
+    SECOND,
+    SMALL,
+    STAGED,
+    UNKNOWN,
+    Story,
+    error,
+    receipt,
+    rows,
+    schema,
+    table,
+    version,
+)
 
 from history_check.judge.facts import Facts
 from history_check.judge.report import Verdict, judge, report
@@ -37,6 +53,14 @@ def old_snapshot(index: int, **fields: object) -> Lie:
 
 def forgets(index: int) -> Lie:
     return lambda story: story["old look-up"].reply["snapshots"].pop(index)
+
+
+def handles(*inputs: list[int]) -> Lie:
+    return lambda story: story["staged commit"].request.update(inputs=inputs)
+
+
+def staged_snapshot(**fields: object) -> Lie:
+    return lambda story: story["output look-up"].reply["snapshots"][1].update(fields)
 
 
 LIES: list[tuple[str, str, Lie]] = [
@@ -126,8 +150,25 @@ LIES: list[tuple[str, str, Lie]] = [
         lambda story: story["alter"].request.update(schema=schema("at")),
     ),
     ("OnlyLiveDataRemains", "an orphan stays", says("leftovers", keys=["objects/000/1/1-rows.pack"])),
+    ("CommitsAreAtomic", "one part of a commit", replies("output scan", rows(SMALL, [7, 2, 2, 77]))),
+    ("CommitsAreAtomic", "a staged commit overtakes a small one", replies("output scan", rows(STAGED))),
+    ("CursorsMatchCommits", "a commit is forgotten", says("second holder", commits=0, cursor=None)),
+    ("CursorsMatchCommits", "rows without their cursor", says("third holder", cursor="cursor-6")),
+    ("CursorsMatchCommits", "a cursor without its rows", replies("output scan", rows(SMALL))),
+    ("CursorsMatchCommits", "a fenced copy's cursor", says("third holder", cursor="cursor-8")),
+    ("CursorsMatchCommits", "two commits of one number", replies("output scan", rows(SMALL, STAGED, OUSTED))),
+    ("FencedCommitsStoreNothing", "a former holder commits", replies("fenced commit", {"result": "appended"})),
+    ("FencedCommitsStoreNothing", "a stored commit is refused", replies("staged commit", error("transaction_fenced"))),
+    ("FencedCommitsStoreNothing", "a dead job's commit lands late", says("third holder", commits=1, cursor="cursor-6")),
+    ("LastCommitsAreRemembered", "the newest is forgotten", replies("staged commit", error("commit_forgotten"))),
+    ("JobsHandleEachRowOnce", "input is handled twice", handles(FIRST, SECOND)),
+    ("JobsHandleEachRowOnce", "input is skipped", handles()),
+    ("JobsHandleEachRowOnce", "half of an input batch", handles([2, 2, 2, 22])),
+    ("HistoryIsWhole", "a snapshot adds a part of a commit", staged_snapshot(rows=4, added_rows=3)),
+    ("MaintenanceKeepsTheRows", "rows of no generation and no commit", staged_snapshot(rows=4, added_rows=3)),
     ("ReceiptsStayReadable", "the new rows go early", replies("since", error("no_such_table"))),
     ("FailuresAreExplicit", "a good position is refused", replies("since", error("bad_position"))),
+    ("FailuresAreExplicit", "a staged part is lost", replies("fenced commit", error("no_such_part"))),
 ]
 
 

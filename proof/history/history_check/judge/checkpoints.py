@@ -129,9 +129,8 @@ def maintenance_keeps_the_rows(facts: Facts) -> Cases:
     for (table_id, sequence), (event, snapshot) in snapshots.items():
         if not snapshot["added"] and (table_id, sequence - 1) in snapshots:
             _, parent = snapshots[table_id, sequence - 1]
-            yield (
-                None if snapshot["rows"] == parent["rows"] else f"{event}: maintenance turned {parent} into {snapshot}"
-            )
+            rows = parent["rows"] + (snapshot["added_rows"] if facts.tables[table_id].is_a_commit(snapshot) else 0)
+            yield None if snapshot["rows"] == rows else f"{event}: maintenance turned {parent} into {snapshot}"
 
 
 def marks_never_go_back(facts: Facts) -> Cases:

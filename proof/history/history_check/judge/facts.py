@@ -30,7 +30,7 @@ class Batch:
 
     @cached_property
     def refused(self) -> bool:
-        possible = UNKNOWN_OUTCOMES | {"appended"}
+        possible = UNKNOWN_OUTCOMES | {"appended", "commit_forgotten"}
         return bool(self.request["spoiled"]) or not any(copy.outcome in possible for copy in self.copies)
 
     @property
@@ -80,6 +80,17 @@ class Table:
     @cached_property
     def acknowledged(self) -> Frontier:
         return Frontier(((batch.acknowledged, batch.bit) for batch in self.batches.values()), operator.or_)
+
+    @cached_property
+    def commits(self) -> list[Batch]:
+        """Those that were tried, stored or not, by their numbers."""
+        commits = (batch for batch in self.batches.values() if batch.copies[0].kind == "commit")
+        return sorted(commits, key=lambda each: each.request["number"])
+
+    def is_a_commit(self, snapshot: Json) -> bool:
+        """A commit of staged rows is a snapshot by itself, and adds no generation."""
+        sizes = (commit.request["count"] for commit in self.commits)
+        return snapshot["operation"] == "append" and snapshot["added_rows"] in sizes
 
     @cached_property
     def ever_read(self) -> int:
@@ -140,7 +151,7 @@ class Facts:
                 table.create_sent = min(table.create_sent, event.sent)
 
     def _find_batches(self) -> None:
-        for event in self.of("append"):
+        for event in self.of("append") + self.of("commit"):
             batches = self.table_of(event).batches
             bit = 1 << len(batches) if event.request["count"] else 0
             batches.setdefault(event.request["batch"], Batch(event.request, bit)).copies.append(event)

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from history_check.judge.cases import Cases, never_differs
 from history_check.judge.checkpoints import totals_of
-from history_check.judge.facts import Facts
+from history_check.judge.facts import Facts, Table
 from history_check.record import Event, Json
 
 # A node with a wrong clock knows the time to within a second and the delay of one listing.
@@ -19,7 +19,8 @@ def history_is_whole(facts: Facts) -> Cases:
         snapshots = event.reply["snapshots"]
         if not snapshots:
             continue
-        yield next((f"{event}: {child} does not follow {parent}" for parent, child in _breaks(snapshots)), None)
+        breaks = _breaks(facts.tables[event.reply["table_id"]], snapshots)
+        yield next((f"{event}: {child} does not follow {parent}" for parent, child in breaks), None)
         rows = snapshots[-1].get("rows", -1)
         for each in reversed(snapshots):
             if rows < 0 or each.get("rows", rows) != rows:
@@ -31,12 +32,13 @@ def history_is_whole(facts: Facts) -> Cases:
     yield from filter(None, never_differs("the summary", told))
 
 
-def _breaks(snapshots: list[Json]) -> Iterator[tuple[Json, Json]]:
+def _breaks(table: Table, snapshots: list[Json]) -> Iterator[tuple[Json, Json]]:
     for parent, child in pairwise(snapshots):
         before, after = totals_of(parent), totals_of(child)
         linked = child["sequence"] == parent["sequence"] + 1 and child["parent"] == parent["id"]
         kept = all(after.get(tablet, 0) >= total for tablet, total in before.items())
-        if not (linked and kept and child["operation"] == ("replace" if after == before else "append")):
+        adds_rows = after != before or table.is_a_commit(child)
+        if not (linked and kept and child["operation"] == ("append" if adds_rows else "replace")):
             yield parent, child
 
 

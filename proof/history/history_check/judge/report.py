@@ -3,8 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import pairwise
 
-from history_check.judge import checkpoints, history, service, waits, writes
+from history_check.judge import checkpoints, history, service, transactions, waits, writes
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -62,6 +63,13 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         service.schema_changes_stick,
         service.only_live_data_remains,
     ],
+    "6. A transaction's rows are stored with its cursor, or not at all": [
+        transactions.commits_are_atomic,
+        transactions.cursors_match_commits,
+        transactions.fenced_commits_store_nothing,
+        transactions.last_commits_are_remembered,
+        transactions.jobs_handle_each_row_once,
+    ],
 }
 
 
@@ -105,7 +113,7 @@ def _growth(facts: Facts, counter: str) -> int:
     last: dict[str, int] = {}
     growth = 0
     for event in facts.of("passes", "passes"):
-        value = event.reply[counter]
+        value = event.reply.get(counter, 0)
         growth += max(0, value - last.get(event.node, value))
         last[event.node] = value
     return growth
@@ -124,6 +132,8 @@ def _coverage(facts: Facts) -> list[str]:
     schemas = defaultdict(list)
     for event in facts.of("describe_table", "table"):
         schemas[event.reply["definition"]["id"]].append(len(event.reply["definition"]["schemas"]))
+    commits = {event.request["batch"]: event.request for event in facts.of("commit", "appended")}
+    placers = [event.reply["placer"] for event in facts.of("status", "status") if event.reply["placer"]]
     counts = {
         "seconds": round(facts.events[-1].done),
         "of them crowded": round(sum(event.done - event.sent for event in facts.of("crowded"))),
@@ -132,6 +142,10 @@ def _coverage(facts: Facts) -> list[str]:
         "of them beside other calls": len({each["batch"] for each in gathered}),
         "rows": sum(acknowledged.values()),
         "appends fenced": sum(1 for event in appends if event.outcome == "stream_fenced"),
+        "commits": len(commits),
+        "of them with parts": sum(1 for each in commits.values() if each["parts"]),
+        "commits fenced": len({event.request["batch"] for event in facts.of("commit", "transaction_fenced")}),
+        "jobs killed as they committed": sum(event.reply.get("message") == "killed" for event in facts.of("commit")),
         "opens": len(facts.of("session")),
         "calls finished after several copies": len(facts.of("retried")),
         "checkpoints": sum(len(table.checkpoints) for table in tables),
@@ -150,6 +164,10 @@ def _coverage(facts: Facts) -> list[str]:
         "of them by maintenance": sum(1 for snapshot in snapshots.values() if snapshot["operation"] == "replace"),
         "passes in the cluster": _growth(facts, "passes"),
         "packs mirrored": _growth(facts, "packs_mirrored"),
+        "logs moved": _growth(facts, "log_moves"),
+        "rows read as Parquet": _growth(facts, "scan_rows_copied"),
+        "rows read by signed URL": _growth(facts, "scan_rows_linked"),
+        "changes of placer seen": sum(old != new for old, new in pairwise(placers)),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),
         "broken for good": len(facts.of("broken")),

@@ -35,6 +35,10 @@ ANSWERS = {
     "route_finish": {"progress", "no_such_table"},
     "checkpoint": {"progress", "table", "no_such_table"},
     "job": {"appended", "resumed", "stream_fenced"},
+    "open_transaction": {"opened"},
+    "stage": {"part"},
+    "commit": {"appended", "transaction_fenced", "commit_forgotten"},
+    "status": {"status"},
 }
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these
 TRIGGERS = ("seal", "compact", "watch")

@@ -113,7 +113,9 @@ class Client:
             return (owners[-1] if draw < 0.35 else owners[-2:][0]), True
         return random.choice(self.wire.nodes), draw < 0.6
 
-    def fetch(self, kind: str, request: Json, path: str, body: Json | None, parse: Callable[[bytes], Json]) -> Json:
+    def fetch(
+        self, kind: str, request: Json, path: str, body: Json | bytes | None, parse: Callable[[bytes], Json]
+    ) -> Json:
         """Tries a route other than the calls once, through any node."""
         node = random.choice(self.wire.nodes)
         event = self.recorder.begin(kind, request, node)

@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import threading
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
 
 KILL_CHANCE = 0.04
 FREEZE_CHANCE = 0.04
+PACED_PAGES = 6
 
 
 @dataclass
@@ -52,7 +54,9 @@ class Job:
             cursors = [int(writer.cursor or 0) for writer in writers]
             if min(cursors) < min(pages):
                 return {"result": "resumed", "resumed_at": min(cursors)}
+            pace_seconds = random.choice([0, 0, 0.3])  # a stream joins only batches that come once it is behind
             for page in range(min(cursors), end):
+                time.sleep(pace_seconds if page >= end - PACED_PAGES else 0)
                 for writer, cursor, rows in zip(writers, cursors, pages[page], strict=True):
                     if page >= cursor and rows:
                         writer.append(rows, cursor=str(page + 1))
@@ -77,6 +81,25 @@ class Job:
     def scan(self, table: str) -> Json:
         return {"result": "rows", "batches": summarize(self._client.scan(table).to_arrow().to_pylist())}
 
+    def open(self, table: str, name: str) -> Json:
+        self._transaction = self._client.transaction(table, name)
+        return {"result": "opened", "commits": self._transaction.commits, "cursor": self._transaction.cursor}
+
+    def checkpoint_input(self, table: str) -> Json:
+        self._receipt = self._client.checkpoint(table)
+        reply = receipt_reply(self._receipt)
+        reply["receipt"]["position"] = self._receipt.position
+        return reply
+
+    def read_since(self, position: str) -> Json:
+        return {"result": "rows", "batches": summarize(self._receipt.scan(since=position).to_arrow().to_pylist())}
+
+    def commit(self, table: str, rows: list[Json], parts: list[list[Json]], cursor: str) -> Json:
+        """The first part is staged twice, as by a task that was retried."""
+        staged = [self._client.stage(table, part) for part in parts[:1] + parts]
+        self._transaction.append(rows)
+        return {"result": "appended", "commits": self._transaction.commit(cursor, parts=staged[1:])}
+
 
 class JobProcess:
     """A preemptible machine: now and then a step is killed or frozen midway, and the next starts a new process."""
@@ -85,10 +108,11 @@ class JobProcess:
         self._access = access
         self._pipe: Connection | None = None
 
-    def run(self, step: Callable[..., Json], *arguments: object, preemptible: bool = True) -> Json:
+    def run(self, step: Callable[..., Json], *arguments: object, risk: int = 1) -> Json:
+        """`risk` multiplies the chances of both."""
         pipe = self._pipe or self._start()
         pipe.send((step, arguments))
-        draw = random.random() if preemptible else 1
+        draw = random.random() / risk if risk else 1
         if draw < KILL_CHANCE + FREEZE_CHANCE and not pipe.poll(random.uniform(0, 0.15)):
             if draw < KILL_CHANCE:
                 self._process.kill()

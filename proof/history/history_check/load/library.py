@@ -72,12 +72,12 @@ def checkpoint_and_read(client: Client, tables: list[Table]) -> None:
         table, other = random.sample(tables, 2)
         sent = recorder.now()
         if random.random() < 0.3:
-            reply = process.run(Job.scan, table.name, preemptible=False)
+            reply = process.run(Job.scan, table.name, risk=0)
             recorder.add("scan", sent, {"table": table.name, "base_only": False}, reply, PYTHON_CLIENT)
             continue
         reply = process.run(Job.checkpoint, table.name, other.name)
         recorder.add("checkpoint", sent, table.request("checkpoint", resumed=False), reply, PYTHON_CLIENT)
         if "receipt" in reply:
             sent = recorder.now()
-            rows = process.run(Job.read_receipt, preemptible=False)
+            rows = process.run(Job.read_receipt, risk=0)
             recorder.add("version", sent, reply["receipt"], rows, PYTHON_CLIENT)

@@ -11,6 +11,8 @@ from history_check.load.tables import Table
 from history_check.record import Json, outcome
 
 PAGE = 7
+# An older build lacks some.
+COUNTERS = ("passes", "packs_mirrored", "log_moves", "scan_rows_copied", "scan_rows_linked")
 
 
 def scan(client: Client, table: str, base_only: bool) -> Json:
@@ -86,13 +88,22 @@ def look_up_pinned(client: Client, receipt: Json) -> Json:
 
 
 def count_passes(client: Client) -> Json:
-    """Shows whether the load made passes copy pages, and heirs mirror packs. No check depends on it."""
+    """Shows what the load and the faults made the nodes do. No check depends on it."""
     return client.fetch("passes", {}, "/metrics", None, _passes)
+
+
+def find_placer(client: Client) -> str | None:
+    return client.fetch("status", {}, "/v1/status", None, _status).get("placer")
 
 
 def pinned_name(receipt: Json) -> str:
     version = receipt["metadata_location"].rpartition("objects/")[2].removesuffix(".metadata.json")
     return f"{receipt['table']}@{version.replace('/', '~')}"
+
+
+def _status(content: bytes) -> Json:
+    status = json.loads(content)
+    return {"result": "status", "placer": status.get("placer"), "aside": status.get("aside", [])}
 
 
 def _counted(content: bytes) -> Json:
@@ -101,8 +112,8 @@ def _counted(content: bytes) -> Json:
 
 def _passes(content: bytes) -> Json:
     metrics = dict(line.rpartition(" ")[::2] for line in content.decode().splitlines())
-    counts = {name: int(float(metrics[f"tidewater_{name}_total"])) for name in ("passes", "packs_mirrored")}
-    return {"result": "passes", **counts}
+    counts = {name: int(float(metrics.get(f"tidewater_{name}_total", 0))) for name in COUNTERS}
+    return {"result": "passes", "placer": float(metrics.get("tidewater_placer", 0)) > 0, **counts}
 
 
 def _listed(content: bytes) -> Json:

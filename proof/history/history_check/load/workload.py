@@ -15,6 +15,7 @@ from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
 from history_check.load.rows import next_batch_id
 from history_check.load.tables import Table
+from history_check.load.transactions import ByLibrary, ByRoutes, run_job
 from history_check.load.versions import VersionReader
 from history_check.load.writer import RouteWriter, Writer
 from history_check.record import Json, outcome
@@ -54,6 +55,7 @@ class Load:
     breaks_tables: bool
     merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
     until_stopped: bool = False  # `seconds` then only paces the splits
+    batch_jobs: bool = True  # an older build has no positions or transactions
 
 
 class Workload:
@@ -81,6 +83,9 @@ class Workload:
         ]
         # Looked up only once it is seen to have put a version off.
         self._unread = self._table("unread", 1)
+        # Written only by batch jobs.
+        self._outputs = [self._table("output", 1), self._table("wide_output", 3, ["part"])] if load.batch_jobs else []
+        self._large_job = ByLibrary(client)
         self._recycled = self._table("recycled", 2)
         self._abandoned = self._table("abandoned", 2)
         self._saved: deque[Ticket] = deque(maxlen=50)
@@ -128,7 +133,7 @@ class Workload:
         return Table(f"{self._namespace}.{name}", tablets, partition_by or [])
 
     def _all(self) -> list[Table]:
-        return [*self._heavily_written(), *self._crowd, self._unread]
+        return [*self._heavily_written(), *self._crowd, self._unread, *self._outputs]
 
     def _heavily_written(self) -> list[Table]:
         return [*self._busy, self._unhurried, self._recycled]
@@ -171,10 +176,12 @@ class Workload:
         self._actors.repeat("splits", 1, 1.5 * self._load.seconds / (self._splits + 1), self._split)
         self._actors.repeat("asking for the routes", 1, 0.5, partial(self._client.impatiently, Client.attempt, ROUTES))
         self._actors.repeat("reading receipts", 2, 0.3, self._read_receipt)
-        self._actors.repeat("reading the new rows", 1, 1, self._read_new_rows)
         self._actors.repeat("checkpoints by the table routes", 2, 1, self._checkpoint_by_route)
         self._actors.repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
         self._actors.repeat("scans with a limit", 1, 1, self._sample)
+        self._actors.repeat("asking for the placer", 1, 2, partial(self._client.impatiently, reads.find_placer))
+        if self._load.batch_jobs:
+            self._start_batch_jobs()
         if self._load.ballast:
             self._actors.repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
@@ -184,6 +191,28 @@ class Workload:
             self._actors.start(
                 "a job that checkpoints with it", partial(library.checkpoint_and_read, self._client, self._busy)
             )
+
+    def _start_batch_jobs(self) -> None:
+        client = self._client
+        self._actors.repeat("reading the new rows", 1, 1, self._read_new_rows)
+        self._actors.repeat("reading the jobs' output", 1, 0.4, self._read_output)
+        for output, pauses in zip(self._outputs, [(0.5, 20), (20, 0.5)], strict=True):
+            source = random.choice(self._busy)
+            first = ByLibrary(client) if library.is_installed() else ByRoutes(client)
+            self._actors.repeat("a batch job", 1, pauses[0], partial(run_job, client, first, source, output))
+            second = partial(run_job, client, ByRoutes(client), source, output)
+            self._actors.repeat("a batch job's second copy", 1, pauses[1], second)
+
+    def _read_output(self) -> None:
+        table, draw = random.choice(self._outputs), random.random()
+        if draw < 0.1:
+            self._checkpoint_and_read(table)
+        elif draw < 0.3:
+            self._client.impatiently(reads.look_up, table.name, False)
+        elif draw < 0.5:
+            self._client.impatiently(reads.count, table)
+        else:
+            self._client.impatiently(reads.scan, table.name, draw < 0.65)
 
     def _start_writers(self, table: Table) -> None:
         for index in range(table.tablets + 2):
@@ -248,6 +277,8 @@ class Workload:
         for index in range(2 * table.tablets):
             self._actors.start(f"writing to {table.name}", Writer(client, table, f"stream-{index}", 0.3).run)
         end = time.monotonic() + 25
+        if self._load.batch_jobs and library.is_installed():
+            run_job(client, self._large_job, self._busy[0], table)
         while time.monotonic() < end and client.pause(3):
             newest = next_batch_id()
             client.impatiently(reads.scan_between, table.name, newest - 500, newest)
