@@ -75,6 +75,7 @@ def test_every_interface_gives_the_rows_since_a_position(frail: FrailCluster) ->
         printed = frail.run("scan", CLICKS, "--since", last.position, "--columns", "id", "--format", "jsonl")
         assert json.loads(printed.stdout) == {"id": 200}
         assert re.findall("position: (.*)", printed.stderr.decode()) == [tw.checkpoint(CLICKS).position]
+        assert b"position: " not in frail.run("scan", CLICKS, "--since", "start", "--limit", "1").stderr
 
         assert_refused(receipts[2].scan(since=position), "later than this receipt")
         assert_refused(last.scan(since=""), "must be a receipt's position")

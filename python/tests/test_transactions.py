@@ -195,6 +195,15 @@ def test_only_the_parts_that_a_commit_names_are_stored_and_earlier_commits_first
     assert tw.list_transactions(table) == [TransactionState("job", 2, 10, "done")]
 
 
+def test_a_mistyped_part_does_not_pass_for_an_empty_one(tw: tidewater.Client, table: str) -> None:
+    part, empty = tw.stage(table, rows(0, 2)), tw.stage(table, rows(0, 0))
+    with tw.transaction(table, "job") as out:
+        with refused(ErrorCode.BAD_REQUEST, "is not a part"):
+            out.commit(cursor="done", parts=[part[:-1] + "0"])
+        out.commit(cursor="done", parts=[part + "\n", empty])
+    assert ids(tw, table) == [0, 1]
+
+
 def test_deleting_a_name_keeps_its_rows_and_a_stream_of_that_name(tw: tidewater.Client, table: str) -> None:
     with tw.stream(table, "job") as stream, tw.transaction(table, "job") as out:
         out.append(rows(0, 1))

@@ -24,7 +24,10 @@ _BATCHES_AT_ONCE = 8
 _MOST_PIECES = 256
 _FIRST_DICTS, _MOST_DICTS = 100, 50_000
 
-_TEXT = re.compile(r"([0-9a-f-]{36})\.([0-9]{1,9})")
+_TEXT = re.compile(r"([0-9a-f-]{36})\.([1-9][0-9]{0,8})")
+
+# No node checks a part without rows. So all have one text, which a mistyped part cannot become.
+_EMPTY = "empty"
 
 
 class Part(NamedTuple):
@@ -33,13 +36,15 @@ class Part(NamedTuple):
 
     @classmethod
     def parse(cls, text: str) -> Self:
-        if not isinstance(text, str) or not (fields := _TEXT.fullmatch(text)):
+        if isinstance(text, str) and text.strip() == _EMPTY:
+            return cls(_EMPTY, 0)
+        if not isinstance(text, str) or not (fields := _TEXT.fullmatch(text.strip())):
             why = f"{text!r:.100} is not a part: give the text that staging returned"
             raise TidewaterError(ErrorCode.BAD_REQUEST, why)
         return cls(fields[1], int(fields[2]))
 
     def __str__(self) -> str:
-        return f"{self.id}.{self.batches}"
+        return f"{self.id}.{self.batches}" if self.batches else _EMPTY
 
 
 def start(session: Session, call: Message) -> Callable[[], Message]:

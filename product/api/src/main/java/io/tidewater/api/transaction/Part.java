@@ -11,10 +11,16 @@ import java.util.regex.Pattern;
  * @param id drawn afresh by each attempt of a task, so that no two attempts' rows are ever mixed
  */
 public record Part(String id, int batches) {
-    private static final Pattern TEXT = Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,9})");
+    private static final Pattern TEXT = Pattern.compile("([0-9a-f-]{36})\\.([1-9][0-9]{0,8})");
+
+    /** No node checks a part without rows. So all have one text, which a mistyped part cannot become. */
+    private static final String EMPTY = "empty";
 
     public static Part parse(String text) {
-        Matcher fields = TEXT.matcher(text);
+        if (text.strip().equals(EMPTY)) {
+            return new Part(EMPTY, 0);
+        }
+        Matcher fields = TEXT.matcher(text.strip());
         if (!fields.matches()) {
             String shown = text.length() > 100 ? text.substring(0, 100) + "..." : text;
             throw new TidewaterException(
@@ -26,6 +32,6 @@ public record Part(String id, int batches) {
     /** The text that a task hands to whoever commits. */
     @Override
     public String toString() {
-        return id + "." + batches;
+        return batches == 0 ? EMPTY : id + "." + batches;
     }
 }

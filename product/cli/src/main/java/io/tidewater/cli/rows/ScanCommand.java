@@ -120,7 +120,10 @@ public final class ScanCommand extends ClientAction {
                 write(scan, chosen, terminal);
             }
             if (receipt != null && !terminal.readerHasGone()) {
-                terminal.note("position: " + receipt.position());
+                terminal.note(
+                        limit == null
+                                ? "position: " + receipt.position()
+                                : "With --limit there is no next position, since it would skip the rows that were left out.");
             }
         } catch (Terminal.Closed _) {
             // The reader has all the rows that it wants.

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token the holder's, or 0 if there is none
  * @param commits the number of the last commit
- * @param last what that commit held
  * @param committers the latest holders that committed, oldest first. A holder whose reply was lost learns its outcome here
  * @param forgottenThrough commits through this one were made by holders that are no longer listed
  * @param stopped the table has lost rows that the cursor may count, so the name cannot be opened
@@ -27,7 +26,6 @@ public record SavedTransaction(
         long commits,
         long rows,
         @Nullable String cursor,
-        @Nullable CommitDigest last,
         List<PastCommitter> committers,
         long forgottenThrough,
         boolean stopped) {
@@ -59,17 +57,17 @@ public record SavedTransaction(
         }
     }
 
-    /** A holder, and the number and time of the last commit that it made. */
+    /** A holder, and the last commit that it made. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"token", "number", "at_millis"})
-    public record PastCommitter(long token, long number, long atMillis) {}
+    @JsonPropertyOrder({"token", "number", "at_millis", "digest", "cursor_hash"})
+    public record PastCommitter(long token, long number, long atMillis, CommitDigest digest, long cursorHash) {}
 
     public static SavedTransaction unused(String name) {
-        return new SavedTransaction(name, 0, 0, 0, null, null, List.of(), 0, false);
+        return new SavedTransaction(name, 0, 0, 0, null, List.of(), 0, false);
     }
 
     public SavedTransaction heldBy(long holder) {
-        return new SavedTransaction(name, holder, commits, rows, cursor, last, committers, forgottenThrough, stopped);
+        return new SavedTransaction(name, holder, commits, rows, cursor, committers, forgottenThrough, stopped);
     }
 
     /** For a table that has lost rows. Nothing says whose they were. */
@@ -78,7 +76,7 @@ public record SavedTransaction(
     }
 
     public SavedTransaction asStopped() {
-        return new SavedTransaction(name, 0, commits, rows, cursor, last, List.of(), commits, true);
+        return new SavedTransaction(name, 0, commits, rows, cursor, List.of(), commits, true);
     }
 
     public TransactionState state() {

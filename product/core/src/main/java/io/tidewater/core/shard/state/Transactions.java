@@ -12,12 +12,14 @@ import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.SavedTransaction.CommitDigest;
 import io.tidewater.core.format.snapshot.SavedTransaction.PastCommitter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
     // These are part of the format, since they decide what logged records come to.
     private static final int ENTRY_BYTES = 400;
-    private static final int COMMITTER_BYTES = 48;
+    private static final int COMMITTER_BYTES = 80;
     private static final int CURSOR_STEP = 256;
     private static final int COMMITTERS_AT_ANY_AGE = 8;
     private static final int MOST_COMMITTERS = 128;
@@ -51,6 +53,13 @@ public final class Transactions {
                     .collect(Collectors.groupingBy(StagedBatch::part))
                     .forEach((id, batches) -> parts.add(new Part(id, batches.size())));
             return new Attempt(staged.name(), staged.token(), staged.number(), staged.cursor(), CommitDigest.of(parts));
+        }
+
+        long cursorHash() {
+            return cursor == null
+                    ? 0
+                    : UUID.nameUUIDFromBytes(cursor.getBytes(StandardCharsets.UTF_8))
+                            .getMostSignificantBits();
         }
     }
 
@@ -174,7 +183,8 @@ public final class Transactions {
         SavedTransaction old = named(commit.name());
         var committers = new ArrayList<>(old.committers());
         committers.removeIf(past -> past.token() == commit.token());
-        committers.add(new PastCommitter(commit.token(), commit.number(), atMillis));
+        committers.add(
+                new PastCommitter(commit.token(), commit.number(), atMillis, commit.digest(), commit.cursorHash()));
         long forgottenThrough = old.forgottenThrough();
         while (committers.size() > MOST_COMMITTERS
                 || (committers.size() > COMMITTERS_AT_ANY_AGE
@@ -187,7 +197,6 @@ public final class Transactions {
                 commit.number(),
                 old.rows() + rows,
                 commit.cursor() == null ? old.cursor() : commit.cursor(),
-                commit.digest(),
                 List.copyOf(committers),
                 forgottenThrough,
                 false));
@@ -198,13 +207,11 @@ public final class Transactions {
         entries().stream().map(change).forEach(this::put);
     }
 
-    /** Only the last commit's contents are known. */
     private static boolean contradicts(Attempt repeat, SavedTransaction entry) {
-        CommitDigest last = entry.last();
-        return repeat.number() == entry.commits()
-                && last != null
-                && (repeat.digest().differsFrom(last)
-                        || (repeat.cursor() != null && !repeat.cursor().equals(entry.cursor())));
+        return entry.committers().stream()
+                .filter(past -> past.number() == repeat.number())
+                .anyMatch(past -> repeat.digest().differsFrom(past.digest())
+                        || (repeat.cursor() != null && repeat.cursorHash() != past.cursorHash()));
     }
 
     private void put(SavedTransaction entry) {

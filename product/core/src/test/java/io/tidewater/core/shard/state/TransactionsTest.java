@@ -56,6 +56,17 @@ class TransactionsTest {
     }
 
     @Test
+    void aUsedHandleTakesNoOtherCommitThoughARivalHasCommittedSince() {
+        log(commit(1, 1, "a", 7));
+        hold(2);
+        log(commit(2, 2, "b", 8));
+
+        assertThat(log(commit(1, 1, "a", 7))).isEqualTo(Outcome.DONE);
+        assertRefused(commit(1, 1, "a", 8), ErrorCode.COMMIT_CONFLICT);
+        assertRefused(commit(1, 1, "b", 7), ErrorCode.COMMIT_CONFLICT);
+    }
+
+    @Test
     void aLateCopyOfACommitWithoutRowsDoesNotMoveTheCursorBack() {
         log(commit(1, 1, "a", 0));
         log(commit(1, 2, "b", 0));
