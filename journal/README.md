@@ -232,6 +232,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [One bucket's outage stopped the maintenance of other buckets' tables](bugs/table/round-waits-for-a-lost-log.md)
+- [Three answers of success that left rows out](bugs/table/success-that-left-rows-out.md)
 - [A change of owner made an unread table miss its version](bugs/table/unread-version-skipped-by-restart.md)
 - [A node with a wrong clock emptied a table's history](bugs/table/wrong-clock-empties-history.md)
 - [X25: a `create_table` that came 10,000 drops late made its table again](bugs/table/x25-late-creation.md)

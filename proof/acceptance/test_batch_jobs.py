@@ -165,6 +165,9 @@ def test_the_shell_and_http_steps(small: DevCluster, client: tidewater.Client, t
     subprocess.run(
         ["bash", "-euo", "pipefail", "-c", JQ + script], cwd=tmp_path, env=env, check=True, timeout=PATIENCE_S
     )
+    handle = small.json("transaction", "open", "web.visits", "sessionize")["handle"]
+    piped = ("transaction", "commit", "web.visits", "sessionize", "--handle", handle, "--cursor", "day-4")
+    assert b"- for standard input" in small.run(*piped, stdin=b'{"id": 1}\n', expect=1).stderr
     listed = small.json("transaction", "list", "web.visits")
     assert listed == [{"transaction": "sessionize", "commits": 3, "rows": 4, "cursor": "day-3"}]
     small.run("transaction", "delete", "web.visits", "sessionize", "--yes")

@@ -1,5 +1,7 @@
 package io.tidewater.cli.rows;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
@@ -104,7 +106,7 @@ public final class TransactionCommand implements Group {
             name = "commit",
             header = "Store the rows of files, staged parts and a cursor together.",
             footer =
-                    "tidewater transaction commit web.clicks nightly --cursor day-1 --handle \"$(tidewater transaction open web.clicks nightly | awk 'NR == 2 {print $1}')\"")
+                    "tidewater transaction commit web.clicks nightly --no-rows --cursor day-1 --handle \"$(tidewater transaction open web.clicks nightly | awk 'NR == 2 {print $1}')\"")
     static final class Commit extends ClientAction {
         /** @param handle for the holder's next commit */
         private record Committed(String handle, long commits, long rows) {}
@@ -128,11 +130,19 @@ public final class TransactionCommand implements Group {
         @Option(names = "--part", paramLabel = "PART", split = ",", description = "A staged part to commit too.")
         private List<String> parts = new ArrayList<>();
 
+        @Option(names = "--no-rows", description = "Store only the cursor.")
+        private boolean noRows;
+
         @Mixin
         private InputFlags inputFlags;
 
         @Override
         protected Exit run(Session session, Terminal terminal) throws IOException {
+            if (noRows != (files.isEmpty() && parts.isEmpty())) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "give either rows (files, - for standard input, or --part) or --no-rows to store only the cursor");
+            }
             var next = CommitHandle.parse(handle);
             List<Part> staged = parts.stream().map(Part::parse).toList();
             TableDefinition definition =
