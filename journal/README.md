@@ -170,10 +170,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
 - [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
+- [The history check, on batch jobs, the placer and logs that move](decisions/testing/history-check-of-batch-jobs.md)
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
+- [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
 - [A second reading of the tests that changed with format 3](decisions/testing/second-reading-of-format-3s-tests.md)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
 - [A simulator that runs the real classes](decisions/testing/simulator.md) Why simulate the real classes?
