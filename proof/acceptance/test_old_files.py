@@ -20,7 +20,8 @@ def test_they_read_as_on_a_node(frail: FrailCluster, folder: Path) -> None:
         key = f"/tidewater/sample/{file.relative_to(folder)}"
         frail.proxy.ask_store(StoreRequest("PUT", key, {}, file.read_bytes()))
     frail.env["TIDEWATER_STORE"] = "s3://tidewater/sample"
-    # Receipts that the earlier release gave, whose files stay whatever maintenance does now.
+    # A receipt of format 1 opens only while its snapshot is in the table's history, so maintenance must not move that on.
+    frail.proxy.mischief = lambda request: 500 if request.uploads(".metadata.json") else None
     versions = [file.relative_to(folder / "objects") for file in folder.rglob("*.metadata.json")]
     pins = [re.sub(r"\.metadata\.json$", "", "~".join(version.parts)) for version in versions]
     frail.start_nodes()
