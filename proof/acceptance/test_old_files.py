@@ -16,12 +16,15 @@ DECODED = "tidewater_scan_rows_decoded_total"
 @pytest.mark.parametrize("folder", sorted((ROOT / "proof/fixtures").glob("format-?")), ids=lambda folder: folder.name)
 def test_they_read_as_on_a_node(frail: FrailCluster, folder: Path) -> None:
     frail.proxy.ask_store(StoreRequest("PUT", "/tidewater", {}, b""))
-    for file in (each for each in folder.rglob("*") if each.is_file()):
+    # The trash is long overdue, and a sweep would delete versions while they are being read.
+    for file in (
+        each for each in folder.rglob("*") if each.is_file() and "trash" not in each.relative_to(folder).parts
+    ):
         key = f"/tidewater/sample/{file.relative_to(folder)}"
         frail.proxy.ask_store(StoreRequest("PUT", key, {}, file.read_bytes()))
     frail.env["TIDEWATER_STORE"] = "s3://tidewater/sample"
-    # A receipt of format 1 opens only while its snapshot is in the table's history, so maintenance must not move that on.
-    frail.proxy.mischief = lambda request: 500 if request.uploads(".metadata.json") else None
+    # A receipt of format 1 opens only while its snapshot is in the table's history.
+    frail.env["TIDEWATER_HISTORY"] = "36500d"
     versions = [file.relative_to(folder / "objects") for file in folder.rglob("*.metadata.json")]
     pins = [re.sub(r"\.metadata\.json$", "", "~".join(version.parts)) for version in versions]
     frail.start_nodes()
