@@ -321,10 +321,7 @@ public final class Session {
         entry.creditOver = over;
         entry.stage = Stage.ASKING;
         entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
-        // A relay's owner must not set room aside for this append ahead of an earlier one, behind which it will be
-        // sent.
-        lastStarts
-                .getOrDefault(new StreamId(stream), Futures.done())
+        Futures.done()
                 .thenCompose(_ -> service.credit(stream, entry.bytes, entry, over))
                 .whenComplete((outcome, thrown) -> {
                     if (thrown != null) {

@@ -27,8 +27,22 @@ class GreedyClientsTest {
     private final Clock clock = new Clock();
     private final Budget requests = new Budget(64 * MIB, 1000);
     private final Budget bindings = new Budget(16 * MIB, 0);
-    private final Sessions sessions = new Sessions(
-            new Sessions.Port("n0", new RouteFeed(), requests, Budget.forPeers(), Runnable::run, 0), clock);
+    private final List<Runnable> checks = new ArrayList<>();
+    private final Sessions sessions =
+            new Sessions(new Sessions.Port("n0", new RouteFeed(), requests, Budget.forPeers(), checks::add, 0), clock);
+
+    @Test
+    void asksBehindALargeAppendAreGrantedInTheirOrder() {
+        var client = new Client("one");
+        client.ask("clicks", 1, MIB);
+        client.send(new Frame.Append(1, 0, 0, 0, null, new byte[MIB]));
+        IntStream.rangeClosed(2, 9).forEach(id -> client.send(new Frame.Ask(id, 0, 10 * MIB)));
+
+        checks.forEach(Runnable::run);
+
+        // A client sends in order, so room for later batches alone would never be used.
+        assertThat(client.granted).containsExactly(1, 2, 3, 4);
+    }
 
     @Test
     void creditThatIsNotUsedLapsesThoughItsClientPings() {
@@ -83,6 +97,7 @@ class GreedyClientsTest {
 
     private final class Client implements Pipe, Service {
         final List<Reply> replies = new ArrayList<>();
+        final List<Integer> granted = new ArrayList<>();
         final Session session;
         boolean closed;
 
@@ -129,6 +144,8 @@ class GreedyClientsTest {
         public void write(Frame frame) {
             if (frame instanceof Frame.Answer answer) {
                 replies.add(answer.reply());
+            } else if (frame instanceof Frame.Go go) {
+                granted.add(go.id());
             }
         }
 
