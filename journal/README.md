@@ -432,6 +432,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A node with an absolute name refused its own certificate](bugs/server/absolute-name-refuses-its-certificate.md)
 - [A node started under a port that cannot exist](bugs/server/advertised-port-out-of-range.md)
 - [Log writes waited in the queue of scans' reads](bugs/server/appends-queue-behind-scans.md)
+- [A stream's asks were granted backwards, and it stood still for 30 s](bugs/server/asks-granted-backwards.md)
 - [A JSON call full of rows ended a small node](bugs/server/base64-rows-end-a-small-node.md)
 - [An `Error` in a step that nobody waited for vanished, and its work hung](bugs/server/errors-vanish-in-futures.md)
 - [A log that could not be trimmed, and maintenance that always failed, showed as healthy](bugs/server/failing-upkeep-looks-healthy.md)

@@ -71,3 +71,9 @@ The simulator's `all-crawl` has 120 jobs, and a handshake there takes a starved 
 - **A job with one URL moves to an owner at its first write.** Otherwise one node would relay for the whole cluster.
 - **A load balancer needs no setting.** It is a URL at which a node of another name answers. Scans use it until some node has been reached by its own address, which one dial tests, for at most 300 ms.
 - **At the limit of connections, working clients are still displaced, slowly.** Never displacing them would shut out a peer, or a released client that needs this very owner.
+
+## What one connection did to appends' waits
+
+On `dense` as deployed, three runs each, alternately with the release, the append p99 rose from 346 to 409 ms at the median, and the p50 from 150 to 193. Cores fell from 3.36 to 3.12.
+The likely cause is an older rule, that appends which arrive together are acknowledged together. With a connection to each owner that was one or two logs. With one connection it is the slowest of five.
+An acknowledgement now waits 25 ms at most, and a relay gathers for 5 ms and not 20. Neither change has been measured by itself, and both cost writes.
