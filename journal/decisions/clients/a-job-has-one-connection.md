@@ -77,3 +77,6 @@ The simulator's `all-crawl` has 120 jobs, and a handshake there takes a starved 
 On `dense` as deployed, three runs each, alternately with the release, the append p99 rose from 346 to 409 ms at the median, and the p50 from 150 to 193. Cores fell from 3.36 to 3.12.
 The likely cause is an older rule, that appends which arrive together are acknowledged together. With a connection to each owner that was one or two logs. With one connection it is the slowest of five.
 An acknowledgement now waits 25 ms at most, and a relay gathers for 5 ms and not 20. Neither change has been measured by itself, and both cost writes.
+
+Together they brought the p50 back, to 151, 158 and 148 ms. That series ran on a starved host, so its p99s (375, 928 and 343 ms, against the release's 955, 879 and 431) say little.
+Between runs that were starved alike, the nodes used about 5% more cores than the release. So the saving in cores seems to have been the held acknowledgements, and is gone.
