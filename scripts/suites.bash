@@ -17,6 +17,11 @@ stop_suites() {
 trap 'stop_suites 130' INT
 trap 'stop_suites 143' TERM HUP
 
+# digest NAME CHARACTERS
+digest() {
+  awk -v room="$2" -f scripts/digest.awk "$logs/$1.log"
+}
+
 run_logged() {
   local name=$1 log=$logs/$1.log start=$SECONDS
   local TIMEFORMAT='%0U %0S' user system
@@ -25,8 +30,8 @@ run_logged() {
     printf 'passed  %-38s %4d s %5d core-s  %s\n' "$name" $((SECONDS - start)) $((user + system)) "$(grep -E '^[0-9]+ passed' "$log" | tail -n 1 | sed 's/ in .*//')"
     sed -n "s/^SKIPPED \[[0-9]*\] /skipped $name: /p" "$log"
   else
-    printf 'FAILED  %-38s %4d s\n%s\n' "$name" $((SECONDS - start)) "$(tail -n 150 "$log" | cut -c 1-400 | sed 's/^/    /')"
-    echo "FAILED  $name: see $log" >>"$logs/failed"
+    printf 'FAILED  %-38s %4d s\n%s\n\n%s\n' "$name" $((SECONDS - start)) "$(digest "$name" 1500)" "$(tail -n 150 "$log" | cut -c 1-400 | sed 's/^/    /')"
+    echo "$name" >>"$logs/failed"
     return 1
   fi
 }
@@ -99,10 +104,20 @@ skip() {
   echo "SKIPPED $1: $2" >>"$logs/skipped"
 }
 
+# It comes last and is short, since a CI service may show only the end of the output.
+digest_failures() {
+  local name room=$((1500 / $(wc -l <"$logs/failed")))
+  while read -r name; do
+    echo "FAILED  $name: see $logs/$name.log"
+    digest "$name" "$room"
+  done <"$logs/failed"
+}
+
 report() {
   wait
   echo
-  cat "$logs/skipped" "$logs/failed" 2>/dev/null || true
+  if [[ -f $logs/skipped ]]; then cat "$logs/skipped"; fi
+  if [[ -f $logs/failed ]]; then digest_failures; fi
   if [[ -f $logs/failed || (-n $no_skips && -f $logs/skipped) ]]; then exit 1; fi
   if [[ $chosen -eq 0 ]]; then
     echo "error: no suite's name holds any of: ${words[*]}" >&2

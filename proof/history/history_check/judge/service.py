@@ -83,7 +83,8 @@ def everything_finishes(facts: Facts) -> Cases:
     for event in facts.of("task"):
         yield None if event.request["finished"] else f"{event.request['name']} had not finished at {event.done:.0f} s"
     for event in facts.of("crash"):
-        yield f"a client gave up at {event.done:.3f}: {event.request['trace']}"
+        trace = event.request["trace"]
+        yield f"a client gave up at {event.done:.3f}: {trace.splitlines()[-1]}\n{trace}"
     yield None if facts.of("end") else "the run did not reach its end"
 
 
