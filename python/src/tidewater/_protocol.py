@@ -16,6 +16,7 @@ _RESULT_OF = {
     "create_table": "table",
     "describe_table": "table",
     "alter_table": "table",
+    "change_table": "table",
     "drop_table": "done",
     "list_tables": "tables",
     "open_stream": "opened",

@@ -80,6 +80,23 @@ class Tables:
                 return Table.from_definition(current)
             before = current
 
+    async def change(self, table: str, change: Message, dry_run: bool = False) -> Table:
+        """Sends `change` again if another rule gets in first. Its columns keep the meaning that they have now."""
+        read = await self._definition(table)
+        call = {"op": "change_table", "table": table, "table_id": read["id"], "change": change, "dry_run": dry_run}
+        call["from_schema_id"] = len(read["schemas"]) - 1
+        revision = read["rules"]["revision"]
+        while True:
+            try:
+                return Table.from_definition((await self.router.call(call | {"from_revision": revision}))["definition"])
+            except TidewaterError as refusal:
+                if refusal.code != ErrorCode.SCHEMA_CONFLICT:
+                    raise
+                current = await self._definition(table)
+                if current["id"] != read["id"] or current["rules"]["revision"] == revision:
+                    raise
+            revision = current["rules"]["revision"]
+
     async def drop(self, table: str) -> None:
         await self.router.call({"op": "drop_table", "table": table, "table_id": (await self._definition(table))["id"]})
 

@@ -156,7 +156,7 @@ final class TestTable {
     }
 
     void alter(Schema schema) {
-        publish(Futures.await(begin(new TableChange.Alter(definition.schemaId(), schema))));
+        publish(Futures.await(begin(new TableChange.Alter(definition, definition.withSchema(schema)))));
         definition = definition.withSchema(schema);
     }
 

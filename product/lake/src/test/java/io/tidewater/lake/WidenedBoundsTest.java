@@ -91,7 +91,8 @@ class WidenedBoundsTest {
                                 Stream.generate(() -> (Object) BigDecimal.ONE.setScale(2))
                                         .limit(200))
                         .toList()));
-        var widened = new TableChange.Alter(0, wide.schema().widen("n", Type.parse("long")));
+        var widened = new TableChange.Alter(
+                wide.definition, wide.definition.withSchema(wide.schema().widen("n", Type.parse("long"))));
         var uploading = new ArrayDeque<CompletableFuture<Void>>();
         Sink slowStore = _ -> {
             uploading.add(new CompletableFuture<>());

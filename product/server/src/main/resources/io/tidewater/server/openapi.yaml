@@ -385,6 +385,7 @@ components:
         - $ref: '#/components/schemas/CreateTableCall'
         - $ref: '#/components/schemas/DescribeTableCall'
         - $ref: '#/components/schemas/AlterTableCall'
+        - $ref: '#/components/schemas/ChangeTableCall'
         - $ref: '#/components/schemas/DropTableCall'
         - $ref: '#/components/schemas/ListTablesCall'
         - $ref: '#/components/schemas/OpenStreamCall'
@@ -432,6 +433,21 @@ components:
         table_id: {type: string}
         from_schema_id: {type: integer, format: int32}
         schema: {$ref: '#/components/schemas/Schema'}
+    ChangeTableCall:
+      type: object
+      description: Changes the definition that had from_schema_id, and from_revision in its rules, when it was read.
+      required: [op, table, table_id, from_schema_id, from_revision, change]
+      properties:
+        op: {const: change_table}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        from_schema_id: {type: integer, format: int32}
+        from_revision: {type: integer, format: int32}
+        change:
+          oneOf:
+            - {required: [kind, column, to], properties: {kind: {const: rename_column}, column: {type: string}, to: {type: string}}}
+            - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
+        dry_run: {type: boolean, description: Only gives the table as it would be.}
     DropTableCall:
       type: object
       required: [op, table, table_id]
@@ -798,7 +814,7 @@ components:
     TableDefinition:
       type: object
       description: A schema's id is its index, and the last is current.
-      required: [name, id, tablets, schemas, partition_by]
+      required: [name, id, tablets, schemas, partition_by, rules]
       properties:
         name: {$ref: '#/components/schemas/TableName'}
         id: {type: string}
@@ -806,6 +822,12 @@ components:
         schemas: {type: array, items: {$ref: '#/components/schemas/Schema'}}
         partition_by: {type: array, items: {type: string}}
         folder_salt: {type: integer, format: int32, description: Moves the table's folder off a bucket that was failing at its creation.}
+        rules:
+          type: object
+          description: What an admin has decided for the table, apart from its columns.
+          required: [revision]
+          properties:
+            revision: {type: integer, format: int32, description: How often the rules have changed.}
     BaseTable:
       type: object
       required: [metadata_key, timeline]

@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -39,6 +40,51 @@ record ColumnPath(List<String> parents, String name) {
         return change(columns, names, old -> type);
     }
 
+    Field find(List<Field> columns) {
+        Field field = Field.optional("", new Type.Struct(columns));
+        for (String parent : parents) {
+            field = childOf(field.type(), parent);
+        }
+        return childOf(field.type(), name);
+    }
+
+    /** The columns with what {@code how} makes of this field in its place. */
+    List<Field> replace(List<Field> columns, Function<Field, List<Field>> how) {
+        return replace(new Type.Struct(columns), find(columns), how).children();
+    }
+
+    private Type replace(Type parent, Field target, Function<Field, List<Field>> how) {
+        var children = new ArrayList<Field>();
+        for (Field child : parent.children()) {
+            if (child.id() != target.id()) {
+                children.add(child.withType(replace(child.type(), target, how)));
+            } else if (isCollection(parent)) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "the " + child.name() + " of a list or a map cannot be renamed or dropped");
+            } else {
+                children.addAll(how.apply(child));
+            }
+        }
+        if (children.isEmpty() && parent.isNested() && !parents.isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    Lexer.show(name) + " is the only field of its struct: drop the whole struct");
+        }
+        return parent.withChildren(children);
+    }
+
+    private Field childOf(Type type, String wanted) {
+        int at = new Schema(type.children()).indexOf(wanted);
+        if (at >= 0) {
+            return type.children().get(at);
+        }
+        if (isCollection(type)) {
+            return childOf(type.children().get(type.children().size() - 1).type(), wanted);
+        }
+        throw lacks(type, wanted);
+    }
+
     private List<Field> change(List<Field> columns, List<String> names, UnaryOperator<Type> how) {
         return change(new Type.Struct(columns), names, how).children();
     }
@@ -54,11 +100,14 @@ record ColumnPath(List<String> parents, String name) {
         if (isCollection(type)) {
             return withChild(type, type.children().size() - 1, child -> change(child, names, how));
         }
-        throw refuse(
+        throw lacks(type, names.get(0));
+    }
+
+    private TidewaterException lacks(Type type, String wanted) {
+        return refuse(
                 type.isNested()
-                        ? "no column " + Lexer.show(names.get(0)) + ": the columns are "
-                                + Schema.listNames(type.children())
-                        : "a " + type + " has no field " + Lexer.show(names.get(0)));
+                        ? "no column " + Lexer.show(wanted) + ": the columns are " + Schema.listNames(type.children())
+                        : "a " + type + " has no field " + Lexer.show(wanted));
     }
 
     private Type withField(Type parent, Field added) {

@@ -7,8 +7,10 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A table's columns. On the wire it is Iceberg's schema JSON, and {@code toString} is the inverse of {@link #parse}. */
 public record Schema(List<Field> fields) {
@@ -110,10 +112,51 @@ public record Schema(List<Field> fields) {
 
     /** This schema with one column, or a field at a path, of a wider type. See {@link Type#widensTo}. */
     public Schema widen(String path, Type wider) {
-        ColumnPath column = indexOf(path) >= 0 ? new ColumnPath(List.of(), path) : ColumnPath.parse(path);
-        Schema next = new Schema(column.retype(fields, wider));
+        Schema next = new Schema(pathOf(path).retype(fields, wider));
         next.checkEvolvesFrom(this);
         return next;
+    }
+
+    /** This schema with another name for a column, or for the field at a path. */
+    public Schema renameColumn(String path, String name) {
+        return new Schema(pathOf(path).replace(fields, field -> List.of(field.withName(name)))).validate();
+    }
+
+    /** This schema without a column, or without the field at a path. */
+    public Schema dropColumn(String path) {
+        return new Schema(pathOf(path).replace(fields, field -> List.of())).validate();
+    }
+
+    /** The column of this name or the field at this path, or a failure that says what there is. */
+    public Field fieldAt(String path) {
+        return pathOf(path).find(fields);
+    }
+
+    private ColumnPath pathOf(String path) {
+        return indexOf(path) >= 0 ? new ColumnPath(List.of(), path) : ColumnPath.parse(path);
+    }
+
+    /** The fields at every depth, each before its children. */
+    public Stream<Field> allFields() {
+        return fields.stream()
+                .flatMap(field ->
+                        Stream.concat(Stream.of(field), new Schema(field.type().children()).allFields()));
+    }
+
+    /** The field with this id, at any depth. */
+    public Optional<Field> findField(int id) {
+        return allFields().filter(field -> field.id() == id).findFirst();
+    }
+
+    /** The names that lead to the field with this id, or none if there is no such field. */
+    public List<String> pathTo(int id) {
+        for (Field field : fields) {
+            List<String> below = new Schema(field.type().children()).pathTo(id);
+            if (field.id() == id || !below.isEmpty()) {
+                return Stream.concat(Stream.of(field.name()), below.stream()).toList();
+            }
+        }
+        return List.of();
     }
 
     /** This schema with every float, at any depth, as a double. */
@@ -139,13 +182,16 @@ public record Schema(List<Field> fields) {
         return widensAFloat(earlier.fields, fields);
     }
 
-    /** A change adds fields only at the end. */
+    /** Fields keep their order, and new ones come last. */
     private static boolean widensAFloat(List<Field> earlier, List<Field> later) {
-        for (int i = 0; i < earlier.size(); i++) {
-            Type from = earlier.get(i).type();
-            Type to = later.get(i).type();
-            if (from.equals(Type.FLOAT) ? to.equals(Type.DOUBLE) : widensAFloat(from.children(), to.children())) {
-                return true;
+        int next = 0;
+        for (Field old : earlier) {
+            if (next < later.size() && later.get(next).id() == old.id()) {
+                Type from = old.type();
+                Type to = later.get(next++).type();
+                if (from.equals(Type.FLOAT) ? to.equals(Type.DOUBLE) : widensAFloat(from.children(), to.children())) {
+                    return true;
+                }
             }
         }
         return false;

@@ -8,6 +8,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -70,6 +71,26 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("alter_table")
     record AlterTable(TableName table, String tableId, int fromSchemaId, Schema schema)
             implements ToTablet<Reply.Table> {}
+
+    /**
+     * Changes the definition that had these numbers when the caller read it. It goes ahead on a later one unless a column that it
+     * names has been renamed, or it would change rules that have changed since.
+     *
+     * @param dryRun only gives the table as it would be
+     */
+    @JsonTypeName("change_table")
+    record ChangeTable(
+            TableName table,
+            String tableId,
+            int fromSchemaId,
+            int fromRevision,
+            DefinitionChange change,
+            boolean dryRun)
+            implements ToTablet<Reply.Table> {
+        public ChangeTable(TableDefinition read, DefinitionChange change, boolean dryRun) {
+            this(read.name(), read.id(), read.schemaId(), read.rules().revision(), change, dryRun);
+        }
+    }
 
     @JsonTypeName("drop_table")
     record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done> {}

@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
@@ -103,6 +104,42 @@ public final class Tables {
                                 : alter(caller, now, change);
                     });
                 });
+    }
+
+    /** Makes a change to the table that has this name now. */
+    public CompletableFuture<Reply.Table> change(TableName table, DefinitionChange change) {
+        return Operation.run(
+                caller,
+                operation -> operation
+                        .call(new Call.DescribeTable(table))
+                        .thenCompose(current -> change(operation, current.definition(), change)));
+    }
+
+    /** The same to a table that was read earlier, so that the change names the columns that the caller saw. */
+    public CompletableFuture<Reply.Table> change(TableDefinition read, DefinitionChange change) {
+        return Operation.run(caller, operation -> change(operation, read, change));
+    }
+
+    /** The table as the change would leave it, or the change's refusal. Nothing is stored. */
+    public CompletableFuture<Reply.Table> tryOut(TableDefinition read, DefinitionChange change) {
+        return caller.call(new Call.ChangeTable(read, change, true));
+    }
+
+    /** It is sent again if another rule has changed meanwhile. Its columns keep the meaning that they had when it was made. */
+    private static CompletableFuture<Reply.Table> change(Caller caller, TableDefinition read, DefinitionChange change) {
+        return caller.call(new Call.ChangeTable(read, change, false)).exceptionallyCompose(thrown -> {
+            TidewaterException refusal = TidewaterException.from(thrown);
+            if (refusal.code() != ErrorCode.SCHEMA_CONFLICT) {
+                throw refusal;
+            }
+            return caller.call(new Call.DescribeTable(read.name())).thenCompose(current -> {
+                TableDefinition now = current.definition();
+                if (!now.id().equals(read.id()) || now.rules().equals(read.rules())) {
+                    throw refusal;
+                }
+                return change(caller, read.withRules(now.rules()), change);
+            });
+        });
     }
 
     /** Drops the table that has this name now. A retry can never drop a later table of the same name. */

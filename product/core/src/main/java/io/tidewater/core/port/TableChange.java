@@ -3,9 +3,11 @@ package io.tidewater.core.port;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step from a version of a base table to the next. A table's changes take turns at its home. Each is worked out against
@@ -41,11 +43,24 @@ public sealed interface TableChange {
     record Commit(List<Supplier<CompletableFuture<List<DataFile>>>> batches) implements TableChange {}
 
     /**
-     * Gives the table its next schema, and changes no row. Widening a column takes as long as listing every file again.
+     * Gives the table its next schema, its next rules or both, and changes no row. Widening a column takes as long as listing
+     * every file again.
      *
-     * @param fromSchemaId the schema that it was made from
+     * @param from the definition that it was made from
      */
-    record Alter(int fromSchemaId, Schema schema) implements TableChange {}
+    record Alter(TableDefinition from, TableDefinition to) implements TableChange {
+        public @Nullable Schema newSchema() {
+            return to.schemaId() > from.schemaId() ? to.schema() : null;
+        }
+
+        public boolean changesRules() {
+            return !to.rules().equals(from.rules());
+        }
+
+        public boolean followsOn(TableDefinition table) {
+            return table.schemaId() == from.schemaId() && table.rules().equals(from.rules());
+        }
+    }
 
     /**
      * Puts the same rows in other files and manifests, as a {@code replace} snapshot. One that is given up still makes a

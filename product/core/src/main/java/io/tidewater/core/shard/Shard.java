@@ -212,6 +212,7 @@ public final class Shard {
             case Call.DescribeTable call ->
                 tables.describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()));
             case Call.AlterTable call -> tables.alter(call);
+            case Call.ChangeTable call -> tables.change(call);
             case Call.DropTable call -> tables.drop(call);
             case Call.ListTables call -> tables.list(call);
             case Call.InstallTablet call -> tables.install(call);

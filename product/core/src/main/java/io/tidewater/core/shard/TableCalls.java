@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Creating, describing, altering, dropping and listing tables. */
 final class TableCalls {
@@ -136,34 +137,67 @@ final class TableCalls {
     CompletableFuture<Reply> alter(Call.AlterTable call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         int from = call.fromSchemaId();
-        return lookup.confirmed(ref)
-                .thenCompose(home -> {
-                    if (from < 0 || from > home.definition().schemaId()) {
-                        throw new TidewaterException(
-                                ErrorCode.BAD_REQUEST, "table \"" + call.table() + "\" has no schema " + from);
-                    }
-                    call.schema()
-                            .validate()
-                            .checkEvolvesFrom(home.definition().schemas().get(from));
-                    if (from == home.definition().schemaId()) {
-                        requireRoom(call.table(), home.definition().schemas());
-                    }
-                    return publisher
-                            .publish(home, new TableChange.Alter(from, call.schema()), List.of())
-                            // The parent version may be gone because the table or the shard is, which is no damage.
-                            .exceptionallyCompose(
-                                    failure -> lookup.confirmed(ref).thenCompose(_ -> Futures.failed(failure)))
-                            .thenCompose(_ -> intents.finish(home));
-                })
-                .thenCompose(_ -> lookup.confirmed(ref))
-                .thenApply(home -> {
-                    if (!home.definition().schemas().get(from + 1).equals(call.schema())) {
-                        throw new TidewaterException(
-                                ErrorCode.SCHEMA_CONFLICT,
-                                "the schema of \"" + call.table() + "\" has changed since it was read");
-                    }
-                    return views.table(home);
-                });
+        return redefine(ref, table -> {
+            TableDefinition read = table.upTo(from);
+            call.schema().validate().checkEvolvesFrom(read.schema());
+            Schema wanted = read.history().withUnusedIds(call.schema());
+            if (from == table.schemaId()) {
+                return table.withSchema(wanted);
+            }
+            if (!table.schemas().get(from + 1).equals(wanted)) {
+                throw changedMeanwhile("schema", table);
+            }
+            return table;
+        });
+    }
+
+    CompletableFuture<Reply> change(Call.ChangeTable call) {
+        var ref = new TabletRef(call.table(), call.tableId(), 0);
+        UnaryOperator<TableDefinition> change = table -> {
+            TableDefinition next =
+                    call.change().applyTo(table, table.upTo(call.fromSchemaId()).schemaId());
+            if (!next.rules().equals(table.rules()) && table.rules().revision() != call.fromRevision()) {
+                throw changedMeanwhile("definition", table);
+            }
+            return next;
+        };
+        return call.dryRun()
+                ? lookup.confirmed(ref)
+                        .thenApply(home -> new Reply.Table(
+                                change.apply(home.definition()), home.home().base(), views.receipt(home)))
+                : redefine(ref, change);
+    }
+
+    /**
+     * The one way in which a definition changes. It publishes what {@code change} makes of the definition until that is the
+     * definition itself, so a change that another overtakes is worked out again. It answers once every tablet has the result.
+     */
+    private CompletableFuture<Reply> redefine(TabletRef ref, UnaryOperator<TableDefinition> change) {
+        return lookup.confirmed(ref).thenCompose(home -> {
+            var alter = new TableChange.Alter(home.definition(), change.apply(home.definition()));
+            if (alter.newSchema() == null && !alter.changesRules()) {
+                return home.hasIntent()
+                        ? intents.finish(home)
+                                .thenCompose(_ -> lookup.confirmed(ref))
+                                .thenApply(views::table)
+                        : Futures.<Reply>completed(views.table(home));
+            }
+            if (alter.newSchema() != null) {
+                requireRoom(ref.table(), home.definition().schemas());
+            }
+            return publisher
+                    .publish(home, alter, List.of())
+                    // The parent version may be gone because the table or the shard is, which is no damage.
+                    .exceptionallyCompose(failure -> lookup.confirmed(ref).thenCompose(_ -> Futures.failed(failure)))
+                    .thenCompose(_ -> intents.finish(home))
+                    .thenCompose(_ -> redefine(ref, change));
+        });
+    }
+
+    private static TidewaterException changedMeanwhile(String what, TableDefinition table) {
+        return new TidewaterException(
+                ErrorCode.SCHEMA_CONFLICT,
+                "the " + what + " of \"" + table.name() + "\" has changed since it was read");
     }
 
     CompletableFuture<Reply> drop(Call.DropTable call) {

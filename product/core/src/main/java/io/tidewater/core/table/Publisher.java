@@ -12,6 +12,7 @@ import io.tidewater.api.wire.Deadlines;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
@@ -83,7 +84,7 @@ public final class Publisher {
         @Nullable
         Schema schema() {
             return switch (change) {
-                case TableChange.Alter alter -> alter.schema();
+                case TableChange.Alter alter -> alter.newSchema();
                 case TableChange.Append _, TableChange.Commit _, TableChange.Replace _ -> null;
             };
         }
@@ -248,8 +249,7 @@ public final class Publisher {
     /** The rules that need a table's files are the lake's. */
     private static boolean isOvertaken(Tablet home, TableChange change) {
         return switch (change) {
-            case TableChange.Alter alter ->
-                alter.fromSchemaId() != home.definition().schemaId();
+            case TableChange.Alter alter -> !alter.followsOn(home.definition());
             case TableChange.Append _, TableChange.Commit _, TableChange.Replace _ -> false;
         };
     }
@@ -380,7 +380,10 @@ public final class Publisher {
                     step.schema(),
                     version.obsolete(),
                     uploads,
-                    step.staged());
+                    step.staged(),
+                    step.change() instanceof TableChange.Alter alter && alter.changesRules()
+                            ? SavedRules.of(alter.to().rules())
+                            : null);
             return context.upload(version.uploads(), step.due()).thenApply(_ -> record);
         });
     }

@@ -57,7 +57,7 @@ public final class Committer {
                 listStaged(table, parent, staged, keyPrefix, nowMillis, sink)
                         .thenCompose(build -> commits.after(parent, table, keyPrefix, nowMillis, build));
             case TableChange.Alter alter -> {
-                TableDefinition altered = table.withSchema(alter.schema());
+                TableDefinition altered = alter.to();
                 yield alterTo(altered, parent, keyPrefix, nowMillis, sink)
                         .thenCompose(build -> commits.after(parent, altered, keyPrefix, nowMillis, build));
             }

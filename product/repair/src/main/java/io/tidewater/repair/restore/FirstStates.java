@@ -7,6 +7,7 @@ import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -88,6 +89,7 @@ final class FirstStates {
                         .toList(),
                 definition.partitionBy(),
                 definition.folderSalt(),
+                SavedRules.of(definition.rules()),
                 tablet.index() == 0 ? home : null,
                 tablet.streams(),
                 List.of(),

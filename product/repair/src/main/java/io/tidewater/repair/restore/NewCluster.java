@@ -72,7 +72,8 @@ final class NewCluster {
     /** With an id of its own, so that no token, ticket or call of the old cluster names it. */
     TableDefinition renew(TableDefinition old) {
         String id = hashOf(first.id() + "/" + old.name() + "/" + old.id()).toString();
-        return new TableDefinition(old.name(), id, old.tablets(), old.schemas(), old.partitionBy());
+        return new TableDefinition(old.name(), id, old.tablets(), old.schemas(), old.partitionBy())
+                .withRules(old.rules());
     }
 
     ShardId shardOf(TableName table, int tablet) {

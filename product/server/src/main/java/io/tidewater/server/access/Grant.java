@@ -11,11 +11,12 @@ import java.util.Set;
  * What the bearer of one token may do. Each {@code require} fails as {@link ErrorCode#FORBIDDEN}.
  *
  * @param roles by namespace, where {@link #EVERYWHERE} stands for all of them
+ * @param bearer how the log names the token, without giving it away
  */
-public record Grant(Map<String, Role> roles) {
+public record Grant(Map<String, Role> roles, String bearer) {
     public static final String EVERYWHERE = "*";
-    public static final Grant NOTHING = new Grant(Map.of());
-    public static final Grant EVERYTHING = new Grant(Map.of(EVERYWHERE, Role.NODE));
+    public static final Grant NOTHING = new Grant(Map.of(), "nobody");
+    public static final Grant EVERYTHING = new Grant(Map.of(EVERYWHERE, Role.NODE), "a local caller");
 
     public boolean allows(Role wanted, String namespace) {
         return holds(wanted, EVERYWHERE) || holds(wanted, namespace);
@@ -59,7 +60,7 @@ public record Grant(Map<String, Role> roles) {
     Grant with(Role role, String namespace) {
         var all = new HashMap<>(roles);
         all.merge(namespace, role, (held, added) -> held.includes(added) ? held : added);
-        return new Grant(Map.copyOf(all));
+        return new Grant(Map.copyOf(all), bearer);
     }
 
     private boolean holds(Role wanted, String namespace) {

@@ -12,6 +12,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,11 +72,14 @@ public final class Tokens {
         if (role == Role.NODE && nodeToken == null) {
             nodeToken = token;
         }
+        var unknown = new Grant(
+                Map.of(),
+                role + " token " + HexFormat.of().formatHex(digest(token).array(), 0, 4));
         for (String namespace : fields[1].split(",", -1)) {
             if (!isNamespace(namespace)) {
                 throw invalid(place + "the namespaces are * or names separated by commas");
             }
-            grants.put(digest(token), grantOf(token).orElse(Grant.NOTHING).with(role, namespace));
+            grants.put(digest(token), grantOf(token).orElse(unknown).with(role, namespace));
         }
     }
 

@@ -24,6 +24,7 @@ public final class CallRules {
     private static final long MAX_COUNTER = 1L << 62;
 
     private static final int MAX_SHORT_TEXT = 512;
+    private static final int MAX_CHANGE_TEXT = 1 << 16;
     private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
     private CallRules() {}
@@ -76,6 +77,10 @@ public final class CallRules {
                 tableId(alter.tableId());
                 within("from_schema_id", alter.fromSchemaId(), 0, Integer.MAX_VALUE - 1);
                 schema(alter.schema());
+            }
+            case Call.ChangeTable change -> {
+                tableId(change.tableId());
+                text("change", change.change().toString(), MAX_CHANGE_TEXT);
             }
             case Call.ListTables list -> {
                 within("position", list.position(), 0, HashSpace.SIZE - 1);

@@ -11,6 +11,7 @@ import io.tidewater.core.runtime.Sender;
 import io.tidewater.formats.RowConverter;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.routing.Caller;
+import io.tidewater.server.access.AuditLog;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Requester;
@@ -105,8 +106,10 @@ public final class Gateway {
                 if (relay == null || route == null) {
                     return submit(call, grant, true);
                 }
-                check(call);
-                return describes.send(call, route, () -> relay.pass(route, call));
+                return AuditLog.around(call, grant, () -> {
+                    check(call);
+                    return describes.send(call, route, () -> relay.pass(route, call));
+                });
             }
 
             @Override
@@ -154,10 +157,12 @@ public final class Gateway {
     private <R extends Reply> CompletableFuture<R> checked(
             Call<?> call, Grant grant, Supplier<CompletableFuture<R>> send) {
         try {
-            grant.require(call);
-            CallRules.check(call);
-            long began = System.nanoTime();
-            return latencies.observe(call, began, send.get());
+            return AuditLog.around(call, grant, () -> {
+                grant.require(call);
+                CallRules.check(call);
+                long began = System.nanoTime();
+                return latencies.observe(call, began, send.get());
+            });
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

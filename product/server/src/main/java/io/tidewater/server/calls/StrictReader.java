@@ -28,6 +28,7 @@ import io.netty.buffer.Unpooled;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Wire;
 import java.io.IOException;
@@ -203,6 +204,9 @@ public final class StrictReader {
         }
         return bad(
                 switch (failure) {
+                    case InvalidTypeIdException e
+                    when e.getBaseType().hasRawClass(DefinitionChange.class) ->
+                        pathOf(e) + " has no \"kind\" that this node knows";
                     case InvalidTypeIdException e ->
                         e.getTypeId() == null ? "\"op\" is missing" : "there is no op \"" + e.getTypeId() + "\"";
                     case InvalidNullException e -> pathOf(e) + " is missing or null";

@@ -87,7 +87,7 @@ final class Locator {
             var version = fetchAgain(sender, name, parts.group(2));
             int schemaId = Integer.parseInt(parts.group(1));
             if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
-                TableDefinition then = now.withSchemas(now.schemas().subList(0, schemaId + 1));
+                TableDefinition then = now.upTo(schemaId);
                 return new Sources(
                         then,
                         version.base(),

@@ -97,14 +97,14 @@ public final class PinnedVersions {
         if (!metadata.tableUuid().equals(now.id()) || metadata.currentSchemaId() > now.schemaId()) {
             throw unknown(table);
         }
-        var schemas = now.schemas().subList(0, metadata.currentSchemaId() + 1);
+
         Snapshot snapshot =
                 metadata.snapshots().isEmpty() ? null : metadata.snapshots().getLast();
         BaseTable base = snapshot == null
                 ? new BaseTable(key, null, null, false)
                 : new BaseTable(key, new LakeStore(store).keyOf(snapshot.manifestList()), snapshot.snapshotId(), false);
         var version = new Version(
-                new TableDefinition(table, now.id(), now.tablets(), schemas, now.partitionBy()),
+                now.upTo(metadata.currentSchemaId()),
                 base,
                 json,
                 Metadata.positionIn(metadata.properties()).orElseGet(() -> base.position(now)),

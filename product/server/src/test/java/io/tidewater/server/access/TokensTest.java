@@ -27,7 +27,7 @@ class TokensTest {
         assertThat(grant.allows(Role.READ, "docs")).isTrue();
         assertThat(grant.allows(Role.WRITE, "docs")).isFalse();
         assertThat(tokens.nodeToken()).isEqualTo("new-" + SECRET);
-        assertThat(tokens.grantOf("old-" + SECRET)).contains(Grant.EVERYTHING);
+        assertThat(tokens.grantOf("old-" + SECRET).map(Grant::roles)).contains(Grant.EVERYTHING.roles());
     }
 
     @Test

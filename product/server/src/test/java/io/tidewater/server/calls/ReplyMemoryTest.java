@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Replies that their readers do not take leave room for others of the same token. */
 class ReplyMemoryTest {
     private static final long REPLY_BYTES = 256 << 10;
-    private static final Grant READER = new Grant(Map.of("ml", Role.READ));
+    private static final Grant READER = new Grant(Map.of("ml", Role.READ), "a reader");
     private static final Reply LISTING = new Reply.Streams(List.of());
 
     private final List<Budget.Share> shares = new ArrayList<>();

@@ -142,9 +142,9 @@ public final class ToyLake implements Lake {
                     }
                 }
                 case TableChange.Commit _ -> staged.forEach(batch -> batch.forEach(add));
-                case TableChange.Alter _ -> {
-                    schemaId++;
-                    outdated = !files.isEmpty();
+                case TableChange.Alter alter -> {
+                    schemaId = alter.to().schemaId();
+                    outdated |= alter.newSchema() != null && !files.isEmpty();
                 }
                 case TableChange.Replace(var rewrite) -> {
                     var compaction = (Compaction) rewrite;

@@ -209,6 +209,7 @@ public sealed interface LogRecord {
      * @param schema the table's next schema, if it changes
      * @param obsolete keys that no version from this one on reaches
      * @param commit the staged parts that the new version adds, and the cursor that goes with them
+     * @param rules the table's next rules, if they change
      */
     record Published(
             TabletRef tablet,
@@ -218,7 +219,8 @@ public sealed interface LogRecord {
             @Nullable Schema schema,
             List<String> obsolete,
             List<Long> uploads,
-            @Nullable StagedCommit commit)
+            @Nullable StagedCommit commit,
+            @Nullable SavedRules rules)
             implements OfTablet {
         public Published(
                 TabletRef tablet,
@@ -228,7 +230,7 @@ public sealed interface LogRecord {
                 @Nullable Schema schema,
                 List<String> obsolete,
                 List<Long> uploads) {
-            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads, null);
+            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads, null, null);
         }
     }
 

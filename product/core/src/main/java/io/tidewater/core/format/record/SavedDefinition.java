@@ -13,13 +13,20 @@ public record SavedDefinition(
         int tablets,
         List<Schema> schemas,
         List<String> partitionBy,
-        @Nullable Integer folderSalt) {
+        @Nullable Integer folderSalt,
+        @Nullable SavedRules rules) {
     public static SavedDefinition of(TableDefinition table) {
         return new SavedDefinition(
-                table.name(), table.id(), table.tablets(), table.schemas(), table.partitionBy(), table.folderSalt());
+                table.name(),
+                table.id(),
+                table.tablets(),
+                table.schemas(),
+                table.partitionBy(),
+                table.folderSalt(),
+                SavedRules.of(table.rules()));
     }
 
     public TableDefinition restore() {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt);
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, SavedRules.restore(rules));
     }
 }

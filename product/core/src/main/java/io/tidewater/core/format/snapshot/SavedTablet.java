@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public record SavedTablet(
         List<Integer> schemas,
         List<String> partitionBy,
         @Nullable Integer folderSalt,
+        @Nullable SavedRules rules,
         @Nullable SavedHome home,
         List<StreamEntry> streams,
         List<FormerWriter> formerWriters,
@@ -54,6 +56,7 @@ public record SavedTablet(
                 schemas,
                 partitionBy,
                 folderSalt,
+                rules,
                 home,
                 streams,
                 formerWriters,

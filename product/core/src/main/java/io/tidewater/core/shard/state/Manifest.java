@@ -379,6 +379,7 @@ public final class Manifest implements LogState {
                     i++) {
                 tablet.addSchema(schemas.share(definition.schemas().get(i)));
             }
+            tablet.adoptRules(definition.rules());
         }
     }
 

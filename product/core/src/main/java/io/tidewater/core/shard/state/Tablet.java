@@ -3,8 +3,10 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableRules;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.SavedGeneration;
@@ -68,7 +70,8 @@ public final class Tablet {
                 saved.tablets(),
                 saved.schemas().stream().map(allSchemas::get).toList(),
                 saved.partitionBy(),
-                saved.folderSalt());
+                saved.folderSalt(),
+                SavedRules.restore(saved.rules()));
         var generations = new Generations(
                 holdings,
                 saved.retiredThrough(),
@@ -102,6 +105,7 @@ public final class Tablet {
                 schemas,
                 definition.partitionBy(),
                 definition.folderSalt(),
+                SavedRules.of(definition.rules()),
                 home == null ? null : home.save(),
                 streams.entries(),
                 streams.formerWriters(),
@@ -177,6 +181,12 @@ public final class Tablet {
         definition = definition.withSchema(next);
     }
 
+    void adoptRules(TableRules rules) {
+        if (rules.revision() > definition.rules().revision()) {
+            definition = definition.withRules(rules);
+        }
+    }
+
     /** Swaps the schemas for the shard's own copies. */
     void shareSchemas(Schemas shared) {
         definition = definition.withSchemas(
@@ -239,6 +249,9 @@ public final class Tablet {
         }
         if (record.schema() != null) {
             addSchema(shared.share(record.schema()));
+        }
+        if (record.rules() != null) {
+            adoptRules(SavedRules.restore(record.rules()));
         }
         int installed = definition.tablets() == 1 ? definition.schemas().size() : old.installedSchemas();
         home = new Home(record.base().restore(), List.copyOf(published), installed, false);

@@ -1,0 +1,38 @@
+package io.tidewater.api.table;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+
+/** What an admin asks of a table's definition. On the wire it is an object whose {@code kind} field names it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+public sealed interface DefinitionChange {
+    /**
+     * The table after the change, with at most one more schema. If the change has been made already, that is the table as it is.
+     *
+     * @param readSchemaId the schema in which the change names its columns
+     */
+    TableDefinition applyTo(TableDefinition table, int readSchemaId);
+
+    /** The field stays where it is, so {@code to} is a name and not a path. */
+    @JsonTypeName("rename_column")
+    record RenameColumn(String column, String to) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            return table.history()
+                    .afterRename(readSchemaId, column, to)
+                    .map(table::withSchema)
+                    .orElse(table);
+        }
+    }
+
+    @JsonTypeName("drop_column")
+    record DropColumn(String column) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            return table.history()
+                    .afterDrop(readSchemaId, column, table::useOf)
+                    .map(table::withSchema)
+                    .orElse(table);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.tidewater.api.table;
+
+import java.util.Optional;
+
+/**
+ * What an admin has decided for a table, apart from its columns. A rule names a column by its field id. Only the table's home
+ * is sure to have the newest rules.
+ *
+ * @param revision how often they have changed, so that a late copy of one change cannot undo the next
+ */
+public record TableRules(int revision) {
+    public static final TableRules NONE = new TableRules(0);
+
+    /** Why the field with this id cannot be dropped, if a rule goes by it. */
+    public Optional<String> useOf(int fieldId) {
+        return Optional.empty();
+    }
+
+    TableRules withRevision(int other) {
+        return new TableRules(other);
+    }
+}
