@@ -1,15 +1,20 @@
 package io.tidewater.blob.disk;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Bytes that have been received but belong to no key yet. Closing discards them, unless a key has taken them. */
-public abstract sealed class Content implements AutoCloseable {
+/** Bytes that have been written to a file but belong to no key yet. Closing discards them, unless a key has taken them. */
+public final class Content implements AutoCloseable {
+    private final DataFiles files;
+    private final long file;
+    private final long offset;
     private final long length;
     private final String tag;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
-    private Content(long length, String tag) {
+    Content(DataFiles files, long file, long offset, long length, String tag) {
+        this.files = files;
+        this.file = file;
+        this.offset = offset;
         this.length = length;
         this.tag = tag;
     }
@@ -23,36 +28,14 @@ public abstract sealed class Content implements AutoCloseable {
         return tag;
     }
 
-    @Override
-    public void close() throws IOException {}
-
-    /** Waits on the heap to be appended to a segment, where it shares one sync with its neighbours. */
-    static final class Small extends Content {
-        final byte[] bytes;
-
-        Small(byte[] bytes, String tag) {
-            super(bytes.length, tag);
-            this.bytes = bytes;
-        }
+    StoredObject storedAt(long modifiedMillis) {
+        return new StoredObject(file, offset, length, tag, modifiedMillis);
     }
 
-    /** Already synced in a file of its own, so it delays no other write and its space returns when it is deleted. */
-    static final class Large extends Content {
-        final long file;
-        private final Path path;
-        volatile boolean taken;
-
-        Large(long file, Path path, long length, String tag) {
-            super(length, tag);
-            this.file = file;
-            this.path = path;
-        }
-
-        @Override
-        public void close() throws IOException {
-            if (!taken) {
-                Files.deleteIfExists(path);
-            }
+    @Override
+    public void close() {
+        if (!closed.getAndSet(true)) {
+            files.release(storedAt(0));
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -14,23 +15,25 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files that hold objects' bytes, and how much of each is still in use. Small objects are appended to a segment;
- * a large one has a file to itself. Only the committing thread calls {@link #place} and {@link #sync}.
+ * a large one has a file to itself. Several segments are open, so that callers copy side by side. Thread-safe.
  */
 final class DataFiles implements AutoCloseable {
     private static final int LARGE_BYTES = 1 << 20;
-    /** With no sync to share, a segment saves only making a file, and one thread has to copy all that goes into it. */
-    private static final int LARGE_BYTES_UNSYNCED = 64 << 10;
+    /** The JDK copies each write to native memory, and beyond this size that is mapped afresh every time. */
+    private static final int WRITE_BYTES = 64 << 10;
 
     private static final long SEGMENT_BYTES = 32 << 20;
     private static final String SUFFIX = ".data";
@@ -41,7 +44,10 @@ final class DataFiles implements AutoCloseable {
     private final boolean synced;
     private final Map<Long, Usage> usage = new ConcurrentHashMap<>();
     private final AtomicLong lastFile = new AtomicLong();
-    private @Nullable Segment segment;
+    /** The open segments that nobody is writing to, the last used first. */
+    private final Deque<Segment> idle = new ConcurrentLinkedDeque<>();
+
+    private final Set<Segment> unsynced = ConcurrentHashMap.newKeySet();
 
     private static final class Usage {
         final AtomicLong bytes = new AtomicLong();
@@ -50,7 +56,22 @@ final class DataFiles implements AutoCloseable {
         int sweepsSparse;
     }
 
-    private record Segment(long file, FileChannel channel, Usage usage) {}
+    /** Not a channel, which one caller's interrupt would close for all. */
+    private record Segment(long file, RandomAccessFile out, Usage usage) {
+        synchronized void force() throws IOException {
+            if (usage.growing) {
+                out.getFD().sync();
+            }
+        }
+
+        synchronized void end(boolean forced) throws IOException {
+            if (forced) {
+                force();
+            }
+            usage.growing = false;
+            out.close();
+        }
+    }
 
     DataFiles(Path directory, Collection<StoredObject> live, boolean synced) throws IOException {
         this.synced = synced;
@@ -77,10 +98,9 @@ final class DataFiles implements AutoCloseable {
                     .update(ByteBuffer.allocate(8)
                             .putLong(0, ThreadLocalRandom.current().nextLong()));
         }
-        int large = synced ? LARGE_BYTES : LARGE_BYTES_UNSYNCED;
-        byte[] head = hashed.readNBytes(large);
-        if (head.length < large) {
-            return new Content.Small(head, hex(hashed));
+        byte[] head = hashed.readNBytes(LARGE_BYTES);
+        if (head.length < LARGE_BYTES) {
+            return append(head, hex(hashed));
         }
         long file = lastFile.incrementAndGet();
         try (var channel = FileChannel.open(path(file), CREATE_NEW, WRITE)) {
@@ -92,41 +112,60 @@ final class DataFiles implements AutoCloseable {
                 channel.force(false);
                 Directories.sync(directory);
             }
-            return new Content.Large(file, path(file), channel.size(), hex(hashed));
+            var whole = new Usage();
+            whole.bytes.set(channel.size());
+            whole.liveBytes.set(channel.size());
+            whole.growing = false;
+            usage.put(file, whole);
+            return new Content(this, file, 0, channel.size(), hex(hashed));
         } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(path(file));
             throw e;
         }
     }
 
-    /** Gives the content its lasting place, which is durable after {@link #sync} and in use until {@link #release}. */
-    StoredObject place(Content content, long modifiedMillis) throws IOException {
-        return switch (content) {
-            case Content.Small small -> {
-                Segment open = segmentWithRoom();
-                long offset = open.usage().bytes.get();
-                for (var rest = ByteBuffer.wrap(small.bytes); rest.hasRemaining(); ) {
-                    open.channel().write(rest, offset + rest.position());
-                }
-                open.usage().bytes.addAndGet(small.length());
-                open.usage().liveBytes.addAndGet(small.length());
-                yield new StoredObject(open.file(), offset, small.length(), small.tag(), modifiedMillis);
+    /** Adds the bytes to a segment that no other caller is writing to. */
+    Content append(byte[] bytes, String tag) throws IOException {
+        Segment free = idle.pollFirst();
+        Segment segment = free == null ? newSegment() : free;
+        long offset = segment.usage().bytes.get();
+        boolean reusable = false;
+        try {
+            for (int at = 0; at < bytes.length; at += WRITE_BYTES) {
+                segment.out().write(bytes, at, Math.min(WRITE_BYTES, bytes.length - at));
             }
-            case Content.Large large -> {
-                large.taken = true;
-                var whole = new Usage();
-                whole.bytes.set(large.length());
-                whole.liveBytes.set(large.length());
-                whole.growing = false;
-                usage.put(large.file, whole);
-                yield new StoredObject(large.file, 0, large.length(), large.tag(), modifiedMillis);
+            segment.usage().liveBytes.addAndGet(bytes.length);
+            reusable = segment.usage().bytes.addAndGet(bytes.length) < SEGMENT_BYTES;
+            if (synced) {
+                unsynced.add(segment);
             }
-        };
+            return new Content(this, segment.file(), offset, bytes.length, tag);
+        } finally {
+            if (reusable) {
+                idle.addFirst(segment);
+            } else {
+                segment.end(synced);
+            }
+        }
     }
 
+    /** Keeps the content for a key: it is durable after {@link #sync}, and in use until {@link #release}. */
+    StoredObject place(Content content, long modifiedMillis) {
+        StoredObject object = content.storedAt(modifiedMillis);
+        addLive(object, object.length());
+        return object;
+    }
+
+    /** Only the committing thread calls this. */
     void sync() throws IOException {
-        if (synced && segment != null) {
-            segment.channel().force(false);
+        for (Segment segment : List.copyOf(unsynced)) {
+            unsynced.remove(segment);
+            try {
+                segment.force();
+            } catch (IOException e) {
+                unsynced.add(segment); // It may hold the bytes of later groups too.
+                throw e;
+            }
         }
     }
 
@@ -171,25 +210,18 @@ final class DataFiles implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (segment != null) {
-            segment.channel().close();
-            segment.usage().growing = false;
-            segment = null;
+        for (Segment segment = idle.poll(); segment != null; segment = idle.poll()) {
+            segment.end(false);
         }
     }
 
-    private Segment segmentWithRoom() throws IOException {
-        if (segment == null || segment.usage().bytes.get() >= SEGMENT_BYTES) {
-            sync();
-            close();
-            long file = lastFile.incrementAndGet();
-            var channel = FileChannel.open(path(file), CREATE_NEW, WRITE);
-            if (synced) {
-                Directories.sync(directory);
-            }
-            segment = new Segment(file, channel, new Usage());
-            usage.put(file, segment.usage());
+    private Segment newSegment() throws IOException {
+        long file = lastFile.incrementAndGet();
+        var segment = new Segment(file, new RandomAccessFile(path(file).toFile(), "rw"), new Usage());
+        if (synced) {
+            Directories.sync(directory);
         }
+        usage.put(file, segment.usage());
         return segment;
     }
 

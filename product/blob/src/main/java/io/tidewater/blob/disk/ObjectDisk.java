@@ -114,24 +114,29 @@ public final class ObjectDisk implements AutoCloseable {
 
     private void copyOutOf(Set<Long> sparse) throws IOException {
         List<Change> copies = new ArrayList<>();
+        List<Content> written = new ArrayList<>();
         long bytes = 0;
-        for (var entry : objects().entrySet()) {
-            StoredObject object = entry.getValue();
-            if (!sparse.contains(object.file())) {
-                continue;
+        try {
+            for (var entry : objects().entrySet()) {
+                StoredObject object = entry.getValue();
+                if (!sparse.contains(object.file())) {
+                    continue;
+                }
+                try (var in = read(object, 0, object.length())) {
+                    written.add(files.append(in.readAllBytes(), object.tag()));
+                }
+                copies.add(new Change(entry.getKey(), Optional.of(object)::equals, written.getLast(), object.modifiedMillis()));
+                bytes += object.length();
+                if (bytes >= BYTES_PER_COPY) {
+                    committer.commit(List.copyOf(copies));
+                    copies.clear();
+                    bytes = 0;
+                }
             }
-            try (var in = read(object, 0, object.length())) {
-                var content = new Content.Small(in.readAllBytes(), object.tag());
-                copies.add(new Change(entry.getKey(), Optional.of(object)::equals, content, object.modifiedMillis()));
-            }
-            bytes += object.length();
-            if (bytes >= BYTES_PER_COPY) {
-                committer.commit(List.copyOf(copies));
-                copies.clear();
-                bytes = 0;
-            }
+            committer.commit(copies);
+        } finally {
+            written.forEach(Content::close);
         }
-        committer.commit(copies);
     }
 
     private boolean tryLock() throws IOException {
