@@ -37,6 +37,9 @@ public final class Fleet implements AutoCloseable {
     /** A collector fills whatever it is given, and on a large machine the nodes and the page cache need the rest. */
     private static final long MOST_HEAP_BYTES = 8L << 30;
 
+    private static final long LEAST_HEAP_BYTES = 128 << 20;
+    private static final long HEAP_BYTES_A_CLIENT = 1 << 20;
+
     private final List<Member> members = new CopyOnWriteArrayList<>();
     private long mostHeapBytes = MOST_HEAP_BYTES;
 
@@ -81,6 +84,8 @@ public final class Fleet implements AutoCloseable {
         Collections.addAll(
                 flags,
                 "-Xmx" + heapBytes(count) / (1 << 20) + "m",
+                "-Xms" + Math.min(heapBytes(count), usedHeapBytes(plan, count * machine.count())) / (1 << 20) + "m",
+                "-XX:+AlwaysPreTouch",
                 // Threads for every core in every process would each wake for one request at a time.
                 "-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cores, count)),
                 "-XX:+UseG1GC",
@@ -105,6 +110,15 @@ public final class Fleet implements AutoCloseable {
     /** For each process that is launched from now on. */
     public void limitHeap(long bytes) {
         mostHeapBytes = bytes;
+    }
+
+    /** What a process will fill. It takes that before time 0, or a burst's clients would all wait for the kernel to clear pages. */
+    private static long usedHeapBytes(Plan plan, int processes) {
+        long largestBurst = plan.workload().checkpoints().stream()
+                .mapToLong(burst -> burst.count())
+                .max()
+                .orElse(0);
+        return LEAST_HEAP_BYTES + HEAP_BYTES_A_CLIENT * (plan.jobs().size() + largestBurst) / processes;
     }
 
     private long heapBytes(int processes) {

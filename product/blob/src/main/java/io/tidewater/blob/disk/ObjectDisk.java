@@ -125,7 +125,8 @@ public final class ObjectDisk implements AutoCloseable {
                 try (var in = read(object, 0, object.length())) {
                     written.add(files.append(in.readAllBytes(), object.tag()));
                 }
-                copies.add(new Change(entry.getKey(), Optional.of(object)::equals, written.getLast(), object.modifiedMillis()));
+                copies.add(new Change(
+                        entry.getKey(), Optional.of(object)::equals, written.getLast(), object.modifiedMillis()));
                 bytes += object.length();
                 if (bytes >= BYTES_PER_COPY) {
                     committer.commit(List.copyOf(copies));
