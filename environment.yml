@@ -4,6 +4,7 @@ channels:
 dependencies:
   - python=3.13
   - pyiceberg
+  - s3fs
   - pyarrow
   - aiohttp
   - hatchling

@@ -20,6 +20,7 @@ import io.tidewater.server.calls.CallsApi;
 import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.catalog.CatalogApi;
+import io.tidewater.server.catalog.ReadSigner;
 import io.tidewater.server.console.Console;
 import io.tidewater.server.files.FileUrls;
 import io.tidewater.server.http.Answer;
@@ -86,7 +87,13 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             s3.keepWarm();
-            return new Storage(buckets, s3.scheduler(NodeThreads::halt), s3::endpoint, s3.region(), s3::urlToRead);
+            return new Storage(
+                    buckets,
+                    s3.scheduler(NodeThreads::halt),
+                    s3::endpoint,
+                    s3.region(),
+                    s3::urlToRead,
+                    s3::headersToRead);
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));
@@ -102,6 +109,7 @@ public final class NodeServer implements AutoCloseable {
                         new ThreadScheduler("store", NodeThreads::halt),
                         _ -> Optional.empty(),
                         "none",
+                        null,
                         null));
     }
 
@@ -111,7 +119,8 @@ public final class NodeServer implements AutoCloseable {
             ExecutorScheduler scheduler,
             IntFunction<Optional<URI>> endpoints,
             String region,
-            @Nullable BiFunction<String, Duration, Optional<String>> signer) {}
+            @Nullable BiFunction<String, Duration, Optional<String>> signer,
+            @Nullable ReadSigner readSigner) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
@@ -202,7 +211,14 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
-        endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoints(), storage.region()).endpoints());
+        endpoints.addAll(new CatalogApi(
+                        client,
+                        lake,
+                        store,
+                        storage.endpoints(),
+                        storage.region(),
+                        settings.get(Options.SIGNED_URLS) ? storage.readSigner() : null)
+                .endpoints());
         endpoints.addAll(
                 new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, storeThread).endpoints());
         endpoints.addAll(Console.endpoints());

@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Wire;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.responses.ConfigResponseParser;
@@ -40,6 +41,59 @@ class CatalogTest {
         assertThat(config.endpoints()).contains(Endpoint.V1_LOAD_TABLE, Endpoint.V1_TABLE_EXISTS);
         assertThat(text).doesNotContain(System.getProperty("aws.secretAccessKey"));
         assertThat(http.get(ROOT + "/config?warehouse=fersh").status()).isEqualTo(404);
+    }
+
+    @Test
+    void onlyAPlainReadOfTheTablesOwnFilesIsSigned() {
+        String own = urlOfAFileOf("signed.own");
+        String other = urlOfAFileOf("signed.other");
+        String folder = own.substring(0, own.lastIndexOf('/') + 1);
+        String sideways = other.substring(other.indexOf("/tables/") + "/tables/".length());
+
+        assertThat(statusOfSigning("GET", own, Map.of("Range", List.of("bytes=0-9"))))
+                .isEqualTo(200);
+        assertThat(statusOfSigning("HEAD", own, Map.of("X-Amz-Te", List.of("append-md5"))))
+                .isEqualTo(200);
+        for (String method : List.of("PUT", "POST", "DELETE", "get")) {
+            assertThat(statusOfSigning(method, own, Map.of())).as(method).isEqualTo(403);
+        }
+        for (String url : List.of(
+                other,
+                folder,
+                own + "?acl",
+                own + "?versionId=1",
+                other + "?" + own,
+                other + "#" + own,
+                folder + "../../" + sideways,
+                folder + "%2e%2e/%2e%2e/" + sideways,
+                folder + "/file",
+                own.replaceFirst("-0/", "-9999/"),
+                own.replace("127.0.0.1", "localhost"),
+                own.substring(0, own.indexOf("objects/")) + "cluster")) {
+            assertThat(statusOfSigning("GET", url, Map.of())).as(url).isEqualTo(403);
+        }
+        assertThat(statusOfSigning("GET", own, Map.of("x-amz-copy-source", List.of("a"))))
+                .isEqualTo(403);
+        assertThat(statusOfSigning("GET", own, Map.of("x-amz-te", List.of("a\nx-amz-z:b"))))
+                .isEqualTo(403);
+    }
+
+    private String urlOfAFileOf(String table) {
+        http.createTable(table);
+        http.append(table, "s", 0, 1);
+        return http.post("/v1/tables/" + table + "/checkpoint", "")
+                .ok()
+                .path("metadata_location")
+                .asText()
+                .replace("s3:/", shared.cluster.endpoint());
+    }
+
+    private int statusOfSigning(String method, String url, Map<String, List<String>> headers) {
+        var request = Map.of("region", "us-east-1", "method", method, "uri", url, "headers", headers);
+        return http.post(
+                        ROOT + "/namespaces/signed/tables/own/sign",
+                        Wire.JSON.valueToTree(request).toString())
+                .status();
     }
 
     @Test

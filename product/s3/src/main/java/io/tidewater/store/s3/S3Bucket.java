@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -190,6 +191,31 @@ final class S3Bucket implements Bucket {
         }
         String path = pathOf(location.substring(top.length()));
         return Optional.of(scheme + "://" + authority + path + "?" + signer.queryToRead(authority, path, life));
+    }
+
+    /** What another program must add to its request for the object at {@code location}, if {@code requested} is its URL. */
+    Optional<Map<String, String>> headersToRead(
+            String method, String requested, String location, Map<String, String> covered) {
+        String top = url.locationOf("");
+        if (!location.startsWith(top)) {
+            return Optional.empty();
+        }
+        String path = pathOf(location.substring(top.length()));
+        // In us-east-1, SDKs differ over whether a host names the region.
+        return Stream.of(
+                        authority,
+                        authority.replace(".s3.amazonaws.com", ".s3.us-east-1.amazonaws.com"),
+                        authority.replace(".s3.us-east-1.amazonaws.com", ".s3.amazonaws.com"))
+                .filter(named -> requested.equals(scheme + "://" + named + path))
+                .findFirst()
+                .map(named -> {
+                    var added = new TreeMap<String, String>();
+                    signer.sign(HttpMethod.valueOf(method), path, "", with("host", named, new TreeMap<>(covered)))
+                            .headers()
+                            .forEach(header -> added.put(header.getKey(), header.getValue()));
+                    added.keySet().removeIf(name -> name.equals("host") || covered.containsKey(name));
+                    return added;
+                });
     }
 
     private String pathOf(String key) {

@@ -141,6 +141,14 @@ public final class S3Store implements AutoCloseable {
                 .findFirst();
     }
 
+    /** The headers that sign another program's GET or HEAD, if its URL is exactly that of this location. It sends nothing. */
+    public Optional<Map<String, String>> headersToRead(
+            String method, String url, String location, Map<String, String> covered) {
+        return opened.values().stream()
+                .flatMap(bucket -> bucket.headersToRead(method, url, location, covered).stream())
+                .findFirst();
+    }
+
     /**
      * For the retries and hedges of this store's requests. It runs on the thread that carries log writes, so that each is
      * handed from thread to thread twice and not four times. Tasks must be brief.

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The read-only Iceberg REST catalog, with a default warehouse and one, {@code fresh}, that checkpoints first. */
 public final class CatalogApi {
@@ -30,18 +31,21 @@ public final class CatalogApi {
     private record Route(String method, String path, Handler.Blocking work) {}
 
     private final Listings listings;
+    private final RemoteSigning signing;
     private final LookUps lookUps;
     private final Map<String, String> readerDefaults = new TreeMap<>();
 
-    /** Readers are told the endpoint of each bucket, which is absent for AWS itself, and the region. They bring their own keys. */
+    /** Readers are told the endpoint of each bucket, which is absent for AWS itself, and the region. Without a signer they must bring their own keys. */
     public CatalogApi(
             ClientLogic client,
             IcebergLake lake,
             ObjectStore store,
             IntFunction<Optional<URI>> endpoints,
-            String region) {
+            String region,
+            @Nullable ReadSigner signer) {
+        this.signing = new RemoteSigning(client, store, signer);
         this.listings = new Listings(client);
-        this.lookUps = new LookUps(client, lake, store, bucket -> configOfTableIn(bucket, endpoints));
+        this.lookUps = new LookUps(client, lake, store, signing, bucket -> configOfTableIn(bucket, endpoints));
         readerDefaults.put("client.region", region);
         readerDefaults.putAll(settingsFor(endpoints.apply(0)));
     }
@@ -74,7 +78,8 @@ public final class CatalogApi {
                 new Route("HEAD", "/namespaces/{namespace}", listings::namespace),
                 new Route("GET", "/namespaces/{namespace}/tables", listings::tables),
                 new Route("GET", table, exchange -> lookUps.load(exchange, fresh)),
-                new Route("HEAD", table, lookUps::exists));
+                new Route("HEAD", table, lookUps::exists),
+                new Route("POST", table + "/sign", signing::sign));
     }
 
     /** A misspelt warehouse is refused, since falling back to the default would quietly serve older rows. */

@@ -26,8 +26,12 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Finds the version of a base table that a name in the catalog stands for. */
 final class LookUps {
@@ -40,11 +44,18 @@ final class LookUps {
     private final ClientLogic client;
     private final IcebergLake lake;
     private final ObjectStore store;
+    private final RemoteSigning signing;
     private final PinnedVersions pinned;
     private final IntFunction<Map<String, String>> configByBucket;
 
-    LookUps(ClientLogic client, IcebergLake lake, ObjectStore store, IntFunction<Map<String, String>> configByBucket) {
+    LookUps(
+            ClientLogic client,
+            IcebergLake lake,
+            ObjectStore store,
+            RemoteSigning signing,
+            IntFunction<Map<String, String>> configByBucket) {
         this.configByBucket = configByBucket;
+        this.signing = signing;
         this.client = client;
         this.lake = lake;
         this.store = store;
@@ -56,7 +67,7 @@ final class LookUps {
         Name name = nameIn(exchange.parameters());
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return loaded(exchange, version.base().metadataKey(), version.metadataJson());
+            return loaded(exchange, version.base().metadataKey(), version::metadataJson);
         }
         Optional<String> missing = Optional.empty();
         while (true) {
@@ -66,7 +77,7 @@ final class LookUps {
                             .receipt();
             String key = PinnedName.metadataKey(receipt);
             try {
-                return loaded(exchange, key, exchange.await(files.share(key, () -> lake.metadataJson(key))));
+                return loaded(exchange, key, () -> exchange.await(files.share(key, () -> lake.metadataJson(key))));
             } catch (TidewaterException e) {
                 // A version may expire while a node stands still. It is lost only if the table still names it.
                 Optional<String> missed = MissingObjectException.keyBehind(e);
@@ -88,7 +99,7 @@ final class LookUps {
         return Answer.NO_CONTENT;
     }
 
-    private Answer loaded(Exchange exchange, String key, byte[] stored) {
+    private Answer loaded(Exchange exchange, String key, Supplier<byte[]> metadata) {
         boolean onlyCurrent = switch (exchange.parameters().text("snapshots").orElse("all")) {
             case "all" -> false;
             case "refs" -> true;
@@ -97,6 +108,14 @@ final class LookUps {
         String location = store.locationOf(key);
         ObjectNode config = JsonNodeFactory.instance.objectNode();
         configByBucket.apply(store.buckets().numberOf(key).orElseThrow()).forEach(config::put);
+        new TreeMap<>(signing.configFor(exchange, nameIn(exchange.parameters()).table())).forEach(config::put);
+        // A version never changes, and nor does the history that it is served with.
+        String tag = "\"" + UUID.nameUUIDFromBytes((location + onlyCurrent + config).getBytes(UTF_8)) + "\"";
+        if (Objects.requireNonNullElse(exchange.header("if-none-match"), "").contains(tag)) {
+            exchange.addHeader("ETag", tag);
+            return new Answer(304, Answer.JSON, new byte[0]);
+        }
+        byte[] stored = metadata.get();
         String head =
                 "{\"metadata-location\":" + TextNode.valueOf(location) + ",\"config\":" + config + ",\"metadata\":";
         var parts = new ArrayList<>(List.of(head.getBytes(UTF_8)));
@@ -109,6 +128,7 @@ final class LookUps {
                     small ? 0 : (long) PARSED_GROWTH * stored.length,
                     () -> lake.withHistory(key, stored, onlyCurrent))));
             parts.add(new byte[] {'}'});
+            exchange.addHeader("ETag", tag);
             return answerOf(exchange, parts);
         } finally {
             sending.release();
@@ -135,7 +155,7 @@ final class LookUps {
     }
 
     /** Engines probe for names such as {@code web.clicks.snapshots}, and go on only after "no such table". */
-    private static Name nameIn(Parameters path) {
+    static Name nameIn(Parameters path) {
         try {
             return Name.parse(path.path("namespace") + "." + path.path("table"));
         } catch (TidewaterException e) {

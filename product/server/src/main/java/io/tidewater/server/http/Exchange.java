@@ -231,6 +231,15 @@ public final class Exchange implements Requester {
         };
     }
 
+    /** Adds a header to the answer that follows. */
+    public void addHeader(String name, String value) {
+        onEventLoop(() -> {
+            if (!request.response().headWritten()) {
+                request.response().putHeader(name, value);
+            }
+        });
+    }
+
     public void answer(Answer answer) {
         onEventLoop(() -> send(answer, null));
     }
