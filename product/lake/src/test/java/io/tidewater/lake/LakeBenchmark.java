@@ -7,6 +7,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.parquet.LocalParquetFile;
 import java.io.IOException;
@@ -19,7 +20,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Measures the lake alone, on one thread and without a network. docs/base-tables.md has the command and the figures. */
 final class LakeBenchmark {
@@ -37,6 +40,7 @@ final class LakeBenchmark {
         var benchmark = new LakeBenchmark();
         switch (args[0]) {
             case "merge" -> benchmark.merge();
+            case "passes" -> benchmark.passes(args);
             case "burst" -> benchmark.burst();
             case "history" -> benchmark.history();
             case "commits" -> benchmark.commits();
@@ -56,7 +60,9 @@ final class LakeBenchmark {
             int times = 3_000_000 / (rows + 300);
             double micros = bestCpuMicros(() -> {
                 for (int i = 0; i < times; i++) {
-                    table.lake.join(table.definition, logged, "k", 1).next();
+                    table.lake
+                            .join(table.definition, logged, "k", 1, table.effort)
+                            .next();
                 }
             });
             long bytes = table.encode(batch).getFirst().sizeBytes();
@@ -69,6 +75,51 @@ final class LakeBenchmark {
         var merges = List.of(aged.merge(0, 1, events(10)));
         Runnable commit = () -> aged.begin(new TableChange.Append(merges));
         System.out.printf("commit: %.0f us%n", bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
+    }
+
+    /** The warm cost of packing a table of 2,850 rows, and of its pass. Further arguments choose the efforts. */
+    private void passes(String[] args) {
+        var efforts = Arrays.stream(Effort.values())
+                .filter(effort -> args.length == 1 || List.of(args).contains(effort.name()))
+                .toList();
+        passes("two packs, a quarter unpacked", 46, 23, 2, 16, efforts);
+        passes("twenty packs, a fortieth unpacked", 5, 28, 20, 14, efforts);
+        passes("a small table", 4, 23, 2, 16, efforts);
+    }
+
+    private void passes(String name, int batchRows, int batchesInPack, int packs, int unpacked, List<Effort> efforts) {
+        var table = new TestTable(EVENTS, "day(due_at)");
+        IntFunction<List<Block>> log = count -> Stream.generate(() -> table.logged(events(batchRows)))
+                .limit(count)
+                .toList();
+        var runs = new ArrayList<List<Block>>();
+        var tables = new ArrayList<List<Block>>();
+        repeat(200, () -> {
+            var blocks = new ArrayList<Block>();
+            repeat(packs, () -> {
+                runs.add(log.apply(batchesInPack));
+                blocks.addAll(table.lake.blocks().encode(table.definition, runs.getLast()));
+            });
+            blocks.addAll(log.apply(unpacked));
+            tables.add(blocks);
+        });
+        Runnable pack = () -> runs.forEach(run -> table.lake.blocks().encode(table.definition, run));
+        System.out.printf("%s: packs %,.0f us", name, warmCpuMicros(pack) / tables.size());
+        for (Effort effort : efforts) {
+            long[] bytes = new long[1];
+            Runnable pass = () -> bytes[0] = tables.stream()
+                    .flatMap(
+                            blocks -> table.lake.join(table.definition, blocks, "k", 1, effort).next().files().stream())
+                    .mapToLong(DataFile::sizeBytes)
+                    .sum();
+            System.out.printf(
+                    "; %s %,.0f us, %,d bytes", effort, warmCpuMicros(pass) / tables.size(), bytes[0] / tables.size());
+        }
+        System.out.println();
+    }
+
+    private static double warmCpuMicros(Runnable work) {
+        return IntStream.range(0, 6).mapToDouble(_ -> bestCpuMicros(work)).min().orElseThrow();
     }
 
     /** The warm cost of reading a table of one checkpoint's rows and encoding them for a client. */
@@ -154,8 +205,10 @@ final class LakeBenchmark {
                 RowBatch batch = batches.get(i % batches.size());
                 List<Block> packed = table.packed(batch);
                 long start = cpuNanos();
-                List<DataFile> files =
-                        table.lake.join(table.definition, packed, "k", 1).next().files();
+                List<DataFile> files = table.lake
+                        .join(table.definition, packed, "k", 1, table.effort)
+                        .next()
+                        .files();
                 long encoded = cpuNanos();
                 table.begin(new TableChange.Append(List.of(new Merge(0, 1, 1, files))));
                 committing += cpuNanos() - encoded;

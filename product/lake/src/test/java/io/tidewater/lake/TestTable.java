@@ -13,6 +13,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
@@ -50,6 +51,7 @@ final class TestTable {
     BaseTable base;
     long nowMillis = 1_800_000_000_000L;
     long rewrittenRows;
+    Effort effort = Effort.COMPRESS;
     private Duration history = History.DEFAULT_KEEP;
 
     private final Map<Integer, Long> merged = new HashMap<>();
@@ -121,7 +123,7 @@ final class TestTable {
 
     List<DataFile> join(List<Block> blocks) {
         var files = new ArrayList<DataFile>();
-        lake.join(definition, blocks, nextPrefix(), 1).forEachRemaining(encoded -> {
+        lake.join(definition, blocks, nextPrefix(), 1, effort).forEachRemaining(encoded -> {
             upload(encoded.uploads());
             files.addAll(encoded.files());
         });

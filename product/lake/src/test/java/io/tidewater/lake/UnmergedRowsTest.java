@@ -185,11 +185,13 @@ class UnmergedRowsTest {
         var files = new ArrayList<DataFile>();
 
         // As one of 512 pieces, it may list 256 files, or fewer on a small heap, and one for the rest.
-        table.lake.join(table.definition, blocks, table.nextPrefix(), 512).forEachRemaining(step -> {
-            assertThat(step.files()).hasSizeLessThan(100);
-            step.uploads().forEach(upload -> table.store.objects.put(upload.key(), upload.bytes()));
-            files.addAll(step.files());
-        });
+        table.lake
+                .join(table.definition, blocks, table.nextPrefix(), 512, table.effort)
+                .forEachRemaining(step -> {
+                    assertThat(step.files()).hasSizeLessThan(100);
+                    step.uploads().forEach(upload -> table.store.objects.put(upload.key(), upload.bytes()));
+                    files.addAll(step.files());
+                });
         table.commit(new Merge(0, 1, 1, files));
 
         assertThat(blocks).extracting(Block::form).containsExactly(Block.Form.BATCH);

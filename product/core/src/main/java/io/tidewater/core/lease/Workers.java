@@ -1,5 +1,6 @@
 package io.tidewater.core.lease;
 
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
@@ -65,6 +66,12 @@ public interface Workers {
 
         /** For what it has yet to do. */
         void hasten(Due sooner);
+
+        /** How to make its next files, by what the node is short of now. */
+        Effort effort();
+
+        /** Tells of files that are on their way to the store, until {@code stored} completes on the loop. */
+        void uploads(long bytes, CompletableFuture<?> stored);
 
         /** Corrects what the job is taken to hold. */
         void holds(long bytes);

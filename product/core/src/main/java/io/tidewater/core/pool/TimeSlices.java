@@ -78,6 +78,10 @@ final class TimeSlices {
         }
     }
 
+    synchronized boolean hasQueue() {
+        return !queue.isEmpty();
+    }
+
     private void runNext() {
         long start = clock.nanoTime();
         Series job;

@@ -4,6 +4,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -61,6 +63,19 @@ public final class WorkerPool implements Workers {
         public void hasten(Due sooner) {
             due = sooner;
             computing.moveTo(sooner);
+        }
+
+        @Override
+        public Effort effort() {
+            if (isInBurst() && (hasTriggered() || slices.hasQueue())) {
+                scarcity.passesQueue();
+            }
+            return checkpoints > 0 && scarcity.isOfCores(memory) ? Effort.COPY : Effort.COMPRESS;
+        }
+
+        @Override
+        public void uploads(long bytes, CompletableFuture<?> stored) {
+            scarcity.follow(bytes, stored);
         }
 
         @Override
@@ -134,6 +149,7 @@ public final class WorkerPool implements Workers {
     private final Settings settings;
     private final Scheduler loop;
     private final TimeSlices slices;
+    private final Scarcity scarcity;
     private final Room small;
     private final Room large;
     private final Room maintenance;
@@ -157,6 +173,7 @@ public final class WorkerPool implements Workers {
         this.settings = settings;
         this.loop = loop;
         this.slices = new TimeSlices(threads, loop);
+        this.scarcity = new Scarcity(loop);
         this.workers = settings.workersAmong(1);
         this.small = new Room(settings.memoryBytes() / 8 * 3);
         this.large = new Room(settings.memoryBytes() / 4);

@@ -25,7 +25,7 @@ public interface Lake {
      *
      * @param pieces how many such calls make up the merge, and so share the memory for its list of files
      */
-    Iterator<Encoded> join(TableDefinition table, List<Block> blocks, String keyPrefix, int pieces);
+    Iterator<Encoded> join(TableDefinition table, List<Block> blocks, String keyPrefix, int pieces, Effort effort);
 
     /** The first, empty version of a base table. A bad partitioning fails as {@link ErrorCode#BAD_REQUEST}. */
     CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis);
@@ -53,6 +53,13 @@ public interface Lake {
 
     /** Starts reading what a commit on this version will need. */
     void prefetch(BaseTable base);
+
+    /** What {@link #join} does with the values that no pack has compressed. */
+    enum Effort {
+        COMPRESS,
+        /** Leaves them raw. That is several times quicker, and the files are larger until maintenance writes them again. */
+        COPY
+    }
 
     enum Upkeep {
         NONE,

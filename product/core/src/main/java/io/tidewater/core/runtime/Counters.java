@@ -17,6 +17,7 @@ public final class Counters {
         TRIGGERS("Triggers, repeats included"),
         PASSES_QUEUED("Passes put on the queue"),
         PASSES("Passes whose merge committed"),
+        PASSES_COPIED("Passes that left values uncompressed, because checkpoints queued for the cores"),
         PASSES_FAILED("Passes that failed and will be tried again"),
         MERGED_ROWS("Rows added to base tables"),
         PUBLISHES("Versions of base tables published"),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
@@ -255,6 +256,48 @@ class WorkerPoolTest {
         assertThat(pool.isInBurst()).isTrue();
         started.getFirst().done.complete(null);
         assertThat(pool.isInBurst()).isFalse();
+    }
+
+    @Test
+    void checkpointsCopyOnlyWhileTheyQueue() {
+        WorkerPool pool = pool(Settings.builder().workers(2));
+        pool.enqueue(new Job(100), now("a"));
+        pool.enqueue(new Job(100, true), now("a").plus(Due.UNHURRIED));
+        settle();
+        Workers.Worker checkpoint = started.getFirst().worker;
+        assertThat(checkpoint.effort()).isEqualTo(Effort.COMPRESS);
+
+        var others = List.of(new Job(100), new Job(100));
+        others.forEach(job -> pool.enqueue(job, now("a")));
+        assertThat(checkpoint.effort()).isEqualTo(Effort.COPY);
+        assertThat(started.getLast().worker.effort()).as("nobody waits for it").isEqualTo(Effort.COMPRESS);
+
+        others.forEach(pool::remove);
+        assertThat(checkpoint.effort()).as("in a gap of the burst").isEqualTo(Effort.COPY);
+        loop.pass(Duration.ofSeconds(1));
+        assertThat(checkpoint.effort()).isEqualTo(Effort.COMPRESS);
+    }
+
+    @Test
+    void checkpointsCompressWhileMoreIsOnItsWayThanTheLinkHasJustCarried() {
+        WorkerPool pool = pool(Settings.builder().workers(1));
+        IntStream.range(0, 9).forEach(_ -> pool.enqueue(new Job(100), now("a")));
+        settle();
+        Workers.Worker worker = started.getFirst().worker;
+        var stored = new CompletableFuture<Void>();
+        worker.uploads(100 << 20, stored);
+        assertThat(worker.effort()).isEqualTo(Effort.COMPRESS);
+
+        stored.complete(null);
+        var failed = new CompletableFuture<Void>();
+        worker.uploads(90 << 20, failed);
+        assertThat(worker.effort()).as("on a link that has proved wide").isEqualTo(Effort.COPY);
+        loop.pass(Duration.ofSeconds(1));
+        assertThat(worker.effort()).as("once it has stalled").isEqualTo(Effort.COMPRESS);
+
+        failed.cancel(false);
+        worker.uploads(80 << 20, new CompletableFuture<>());
+        assertThat(worker.effort()).as("a failure proves nothing").isEqualTo(Effort.COMPRESS);
     }
 
     @Test

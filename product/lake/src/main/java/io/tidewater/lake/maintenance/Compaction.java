@@ -53,7 +53,7 @@ final class Compaction {
         this.plan = Policy.plan(files);
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
-                .filter(file -> FileSchemas.idIn(file.location()) < needed)
+                .filter(file -> FileSchemas.idIn(file.location()) < needed || Policy.isSwollen(file))
                 .toList();
         this.renewed = Policy.filesToRenew(outdated, plan);
     }

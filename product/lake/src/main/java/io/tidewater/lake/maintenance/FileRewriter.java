@@ -8,6 +8,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.merge.DataFileEncoder;
+import io.tidewater.lake.merge.RawBytes;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.OpenFile;
 import io.tidewater.lake.stamp.Stamps;
@@ -98,7 +99,8 @@ final class FileRewriter {
     /** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */
     private static boolean mayCopyFrom(OpenFile file) {
         return file.tail().length == file.file().fileSizeInBytes()
-                && FileSchemas.idIn(file.key()) != FileSchemas.UNNAMED;
+                && FileSchemas.idIn(file.key()) != FileSchemas.UNNAMED
+                && RawBytes.in(file.key()) == 0;
     }
 
     /** A failed upload must fail the round whatever its code, since it may be of an earlier call's rows. */

@@ -8,6 +8,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.compat.FileSchemas;
@@ -58,6 +59,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private final TableDefinition table;
     private final PartitionedBlocks codec;
     private final String stem;
+    private final Effort effort;
     private final int mostFiles;
     private final Iterator<List<Block>> runs;
     private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
@@ -68,7 +70,14 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private int written;
 
     /** The files' keys are {@code stem} and a number. The merge has this many {@code pieces}. */
-    public BlockJoiner(TableDefinition table, PartitionedBlocks codec, List<Block> blocks, String stem, int pieces) {
+    public BlockJoiner(
+            TableDefinition table,
+            PartitionedBlocks codec,
+            List<Block> blocks,
+            String stem,
+            int pieces,
+            Effort effort) {
+        this.effort = effort;
         this.table = table;
         this.codec = codec;
         this.stem = stem;
@@ -95,14 +104,15 @@ public final class BlockJoiner implements Iterator<Encoded> {
             Shape shape = shapeOf(next.getKey().schemaId);
             Schema schema = PartitionedBlocks.writtenSchema(shape.schema);
             Iterator<ByteBuffer> blocks = Iterators.flatMap(next.getValue().iterator(), Supplier::get);
-            PageBlocks.Joined file = PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel));
+            PageBlocks.Joined file =
+                    PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel), effort);
             if (blocks.hasNext()) {
                 sorted.putFirst(next.getKey(), List.of(() -> blocks));
             }
             FileSummary summary =
                     detailBytesLeft > 0 ? file.summary() : file.summary().lean(schema);
-            Upload upload =
-                    CheckedKeys.name(FileSchemas.named(stem + written++, shape.schemaId), ".parquet", file.bytes());
+            String name = RawBytes.named(stem + written++, file.rawBytes());
+            Upload upload = CheckedKeys.name(FileSchemas.named(name, shape.schemaId), ".parquet", file.bytes());
             byte[] details = FileDetails.encode(next.getKey().label, summary);
             uploads.add(upload);
             files.add(new DataFile(upload.key(), summary.rows(), file.bytes().length, details));
@@ -155,7 +165,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
         boolean now = parts.size() <= MOST_ENCODED_AT_ONCE;
         long held = now ? 0 : rows.sizeBytes() + (long) Integer.BYTES * rows.rowCount() + 256L * parts.size();
         for (Partitioner.Part part : parts) {
-            Supplier<List<ByteBuffer>> blocks = () -> PartitionedBlocks.blocksOf(part);
+            Supplier<List<ByteBuffer>> blocks = () -> PartitionedBlocks.blocksOf(part, effort);
             if (now) {
                 List<ByteBuffer> encoded = blocks.get();
                 held += encoded.stream().mapToLong(ByteBuffer::remaining).sum();

@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.lake.compat.RequiredFields;
 import io.tidewater.lake.compat.StoredNames;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -44,7 +45,7 @@ public final class PartitionedBlocks implements BlockCodec {
                 + MOST_GROWTH * run.stream().mapToLong(Block::sizeBytes).sum();
         var blocks = new ArrayList<Block>(parts.size());
         for (Partitioner.Part part : parts) {
-            for (ByteBuffer block : blocksOf(part)) {
+            for (ByteBuffer block : blocksOf(part, Effort.COMPRESS)) {
                 blocks.add(new Block(schemaId, Block.Form.COLUMNS, block));
                 room -= block.remaining();
             }
@@ -104,8 +105,8 @@ public final class PartitionedBlocks implements BlockCodec {
         return new RowBatch(writtenSchema(rows.schema()), rows.rowCount(), rows.columns());
     }
 
-    static List<ByteBuffer> blocksOf(Partitioner.Part part) {
-        return PageBlocks.encode(part.label(), asWritten(part.rows()));
+    static List<ByteBuffer> blocksOf(Partitioner.Part part, Effort effort) {
+        return PageBlocks.encode(part.label(), asWritten(part.rows()), effort);
     }
 
     static ByteBuffer labelOf(ByteBuffer block) {

@@ -2,6 +2,7 @@ package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.core.port.Lake.Effort;
 
 /**
  * Writes one column of a block, as segments of about a page. Values that do not repeat become a finished page at once.
@@ -23,10 +24,12 @@ final class ColumnSaver {
     private final ByteSink block;
     private final Shredder shredder;
     private final int countAt;
+    private final boolean copies;
     private int segments;
     private boolean repeats = true;
 
-    ColumnSaver(Leaf leaf, Workspace work, ByteSink block) {
+    ColumnSaver(Leaf leaf, Workspace work, ByteSink block, Effort effort) {
+        this.copies = effort == Effort.COPY;
         this.leaf = leaf;
         this.work = work;
         this.page = work.page;
@@ -55,8 +58,9 @@ final class ColumnSaver {
         boolean small = page.values.size() < LEAST_PAGE_BYTES;
         boolean fits = page.slots <= LooseValues.MOST_SLOTS && page.values.size() <= LooseValues.MOST_BYTES;
         // A few numbers take little room as they are, and the pass would hash them again.
-        boolean indexed = fits && repeats && !leaf.isBoolean() && !(small && leaf.width() != Leaf.VARIABLE) && index();
-        boolean loose = fits && (indexed || small || leaf.isBoolean());
+        boolean indexed =
+                fits && repeats && !copies && !leaf.isBoolean() && !(small && leaf.width() != Leaf.VARIABLE) && index();
+        boolean loose = fits && (copies || indexed || small || leaf.isBoolean());
         repeats &= loose;
 
         Bounds bounds = Bounds.of(leaf);

@@ -3,6 +3,8 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.core.port.Lake.Effort;
+import io.tidewater.lake.compat.FileSchemas.Shape;
 import io.tidewater.parquet.ParquetReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +35,7 @@ public final class PageBlocks {
     private PageBlocks() {}
 
     /** Blocks of the rows, each behind the label and its length. There is one unless the batch is large. */
-    public static List<ByteBuffer> encode(byte[] label, RowBatch batch) {
+    public static List<ByteBuffer> encode(byte[] label, RowBatch batch, Effort effort) {
         var blocks = new ArrayList<ByteBuffer>(1);
         long rowBytes = Rows.bytesOfEach(batch);
         int step = (int) Math.min(MOST_ROWS, Math.ceilDiv(MOST_BYTES, rowBytes));
@@ -43,27 +45,27 @@ public final class PageBlocks {
                 work.block.writeVarint(label.length);
                 work.block.write(label, 0, label.length);
                 var rows = new Rows(batch, from, Math.min(batch.rowCount(), from + step), rowBytes);
-                blocks.add(encode(batch.schema(), List.of(rows), work));
+                blocks.add(encode(batch.schema(), List.of(rows), work, effort));
             }
         }
         return blocks;
     }
 
-    static ByteBuffer encode(Schema schema, List<Rows> rows) {
+    static ByteBuffer encode(Schema schema, List<Rows> rows, Effort effort) {
         try (var work = Workspace.borrow()) {
             work.block.truncate(0);
-            return encode(schema, rows, work);
+            return encode(schema, rows, work, effort);
         }
     }
 
-    private static ByteBuffer encode(Schema schema, List<Rows> rows, Workspace work) {
+    private static ByteBuffer encode(Schema schema, List<Rows> rows, Workspace work, Effort effort) {
         work.block.writeVarint(
                 rows.stream().mapToInt(some -> some.to - some.from).sum());
         work.block.writeVarint(Math.toIntExact(rows.stream()
                 .mapToLong(some -> (some.to - some.from) * some.rowBytes)
                 .sum()));
         for (Leaf leaf : WrittenSchema.of(schema).leaves()) {
-            var saver = new ColumnSaver(leaf, work, work.block);
+            var saver = new ColumnSaver(leaf, work, work.block, effort);
             for (Rows some : rows) {
                 saver.add(some.batch, some.from, some.to, some.rowBytes);
             }
@@ -72,19 +74,19 @@ public final class PageBlocks {
         return ByteBuffer.wrap(work.block.toArray());
     }
 
-    /** A file and what its manifest entry will say. */
-    public record Joined(byte[] bytes, FileSummary summary) {}
+    /** A file, what its manifest entry will say, and how much of it is not compressed. */
+    public record Joined(byte[] bytes, FileSummary summary, long rawBytes) {}
 
     /** Makes a file of the next blocks, which have no label, and leaves those that it has no room for. */
-    public static Joined join(Schema schema, Iterator<ByteBuffer> blocks) {
+    public static Joined join(Schema schema, Iterator<ByteBuffer> blocks, Effort effort) {
         try (var work = Workspace.borrow()) {
             work.block.truncate(0);
-            var writer = new ParquetWriter(schema, work.block);
+            var writer = new ParquetWriter(Shape.full(schema), work.block, effort);
             while (!writer.isFull() && blocks.hasNext()) {
                 writer.writeBlock(blocks.next());
             }
             FileSummary summary = writer.finish();
-            return new Joined(work.block.toArray(), summary);
+            return new Joined(work.block.toArray(), summary, writer.rawBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -95,7 +97,7 @@ public final class PageBlocks {
         var file = new ByteSink(
                 4096 + blocks.stream().mapToInt(ByteBuffer::remaining).sum());
         try {
-            var writer = new ParquetWriter(schema, file);
+            var writer = new ParquetWriter(Shape.full(schema), file, Effort.COMPRESS);
             for (ByteBuffer block : blocks) {
                 writer.writeBlock(block);
             }

@@ -3,6 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.lake.compat.FileSchemas.Shape;
 import io.tidewater.parquet.BlankColumns;
 import io.tidewater.parquet.ColumnSummary;
@@ -42,6 +43,7 @@ public final class ParquetWriter {
     private final int highestFilledId;
     private final @Nullable BlankLevels blanks;
     private final OutputStream out;
+    private final Effort effort;
     private final List<Bounds> fileBounds;
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final long[] columnBytes;
@@ -54,6 +56,7 @@ public final class ParquetWriter {
     private long bytesInBlocks;
     private long position;
     private long footerBytes;
+    private long rawBytes;
 
     /** The stream stays the caller's to close. */
     public ParquetWriter(Schema schema, OutputStream out) {
@@ -62,6 +65,11 @@ public final class ParquetWriter {
 
     /** Rows have only the shape's filled fields. The others are {@link BlankColumns}. */
     public ParquetWriter(Shape shape, OutputStream out) {
+        this(shape, out, Effort.COMPRESS);
+    }
+
+    ParquetWriter(Shape shape, OutputStream out, Effort effort) {
+        this.effort = effort;
         this.schema = shape.filled();
         this.highestFilledId = shape.highestFilledId();
         this.written = WrittenSchema.of(shape.whole());
@@ -139,6 +147,10 @@ public final class ParquetWriter {
         return rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum() + rowsInBlocks + pendingRows;
     }
 
+    long rawBytes() {
+        return rawBytes;
+    }
+
     /** Finishes with bytes between the rows and the footer, where other readers never look. */
     public FileSummary finishWith(byte[] aside) throws IOException {
         FileMetaData metadata = finishRowGroups();
@@ -176,7 +188,7 @@ public final class ParquetWriter {
     }
 
     private void writePending() throws IOException {
-        writeBlock(PageBlocks.encode(schema, pending));
+        writeBlock(PageBlocks.encode(schema, pending, effort));
         pending.clear();
         pendingRows = 0;
         pendingBytes = 0;
@@ -188,7 +200,7 @@ public final class ParquetWriter {
         var bounds = new ArrayList<Bounds>();
         long uncompressedBytes = 0;
         var chunks = new ArrayList<ColumnChunk>(written.leaves().size());
-        try (var work = Workspace.borrow()) {
+        try (var work = Workspace.borrow(effort)) {
             for (Leaf leaf : written.leaves()) {
                 var writer = new ChunkWriter(leaf, work);
                 if (blanks == null || !blanks.writeTo(writer, leaf, (int) rowsInBlocks)) {
@@ -204,6 +216,7 @@ public final class ParquetWriter {
                 end += chunk.total_compressed_size;
                 uncompressedBytes += chunk.total_uncompressed_size;
             }
+            rawBytes += work.rawBytes();
         }
         if (blocks.stream().anyMatch(ByteBuffer::hasRemaining)) {
             throw new IOException("a block has more columns than its schema");

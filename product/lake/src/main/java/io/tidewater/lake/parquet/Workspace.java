@@ -2,6 +2,7 @@ package io.tidewater.lake.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.parquet.BitUnpacker;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -10,6 +11,10 @@ import java.util.concurrent.TimeUnit;
 /** The buffers and the compressor that encode a row group. Reusing them is most of what makes a small file cheap. */
 final class Workspace implements AutoCloseable {
     private static final int ZSTD_LEVEL = 1;
+
+    /** A file of smaller pages would never be worth the request that writes it again. */
+    private static final int LEAST_RAW_BYTES = 1 << 10;
+
     private static final int MAX_IDLE_BYTES = 8 << 20;
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final BlockingDeque<Workspace> IDLE =
@@ -27,6 +32,8 @@ final class Workspace implements AutoCloseable {
 
     private final ByteSink compressed = new ByteSink(16 << 10);
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+    private Effort effort = Effort.COMPRESS;
+    private long rawBytes;
     private int[] integers = new int[0];
     private int[] otherIntegers = new int[0];
     private volatile long idleSinceNanos;
@@ -34,8 +41,20 @@ final class Workspace implements AutoCloseable {
     private Workspace() {}
 
     static Workspace borrow() {
+        return borrow(Effort.COMPRESS);
+    }
+
+    static Workspace borrow(Effort effort) {
         Workspace idle = IDLE.pollFirst();
-        return idle == null ? new Workspace() : idle;
+        Workspace work = idle == null ? new Workspace() : idle;
+        work.effort = effort;
+        work.rawBytes = 0;
+        return work;
+    }
+
+    /** What it has left uncompressed since it was borrowed. */
+    long rawBytes() {
+        return rawBytes;
     }
 
     /** Scratch space, until the next call. */
@@ -54,10 +73,15 @@ final class Workspace implements AutoCloseable {
         return otherIntegers;
     }
 
-    /** The compressed bytes, until the next call. */
+    /** The bytes as a Zstandard frame, until the next call. */
     ByteSink compress(ByteSink source) {
-        int bound = Math.toIntExact(Zstd.compressBound(source.size()));
         compressed.truncate(0);
+        if (effort == Effort.COPY && source.size() >= LEAST_RAW_BYTES) {
+            rawBytes += source.size();
+            RawFrames.write(source, compressed);
+            return compressed;
+        }
+        int bound = Math.toIntExact(Zstd.compressBound(source.size()));
         compressed.extend(bound);
         compressed.truncate(zstd.compressByteArray(compressed.array(), 0, bound, source.array(), 0, source.size()));
         return compressed;

@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.core.port.Lake.Effort;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -54,7 +55,7 @@ class LevelsTest {
     private static long stepsOf(Leaf leaf, RowBatch rows, Workspace work) {
         OpenPage page = work.page;
         page.clear();
-        new ColumnSaver(leaf, work, new ByteSink(16)).add(rows, 0, ROWS, 1);
+        new ColumnSaver(leaf, work, new ByteSink(16), Effort.COMPRESS).add(rows, 0, ROWS, 1);
         assertThat(page.slots).isEqualTo(ROWS);
         long steps = entriesOf(page);
 

@@ -81,7 +81,8 @@ public final class ToyLake implements Lake {
     }
 
     @Override
-    public Iterator<Encoded> join(TableDefinition table, List<Block> rows, String keyPrefix, int pieces) {
+    public Iterator<Encoded> join(
+            TableDefinition table, List<Block> rows, String keyPrefix, int pieces, Effort effort) {
         blocks.requireEncodable(table);
         blocks.spendOnPass(rows);
         long[] ids = Rows.idsOf(Iterators.flatMap(

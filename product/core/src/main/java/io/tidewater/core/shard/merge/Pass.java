@@ -70,6 +70,9 @@ final class Pass {
         CompletableFuture<Void> stored = output.stored();
         return publisher
                 .commitMerge(tablet, new LogRecord.Merged(tablet.ref(), merge, upload), stored, due)
-                .thenRun(() -> context.counters().increment(Counters.Count.PASSES));
+                .thenRun(() -> {
+                    context.counters().increment(Counters.Count.PASSES);
+                    context.counters().add(Counters.Count.PASSES_COPIED, output.hasCopied() ? 1 : 0);
+                });
     }
 }

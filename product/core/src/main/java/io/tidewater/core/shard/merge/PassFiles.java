@@ -37,6 +37,7 @@ final class PassFiles {
     private final List<DataFile> files = new ArrayList<>();
     private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
     private long unstoredBytes;
+    private boolean hasCopied;
 
     /** Some files of a piece, and the rest of it. */
     private record Step(Lake.Encoded encoded, Iterator<Lake.Encoded> rest) {
@@ -71,6 +72,10 @@ final class PassFiles {
         return Futures.allOf(uploads.toArray(CompletableFuture[]::new));
     }
 
+    boolean hasCopied() {
+        return hasCopied;
+    }
+
     /** Whether the store has answered for every file so far. */
     boolean isUploaded() {
         return uploads.stream().allMatch(CompletableFuture::isDone);
@@ -84,6 +89,8 @@ final class PassFiles {
         TableDefinition table = tablet.definition();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
         Lake lake = context.env().lake();
+        Lake.Effort effort = worker.effort();
+        hasCopied |= effort == Lake.Effort.COPY;
         DecodingMemory.Lease memory = worker.leaseDecodingMemory();
         CompletableFuture<Step> first = reader.fetch(piece.packed())
                 .thenComposeAsync(
@@ -91,7 +98,7 @@ final class PassFiles {
                             List<Block> blocks = UnmergedRows.blocksOf(ranges, piece.logged());
                             return memory.take(
                                     UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES),
-                                    () -> Step.of(lake.join(table, blocks, prefix, pieceCount)),
+                                    () -> Step.of(lake.join(table, blocks, prefix, pieceCount, effort)),
                                     worker);
                         },
                         worker);
@@ -111,6 +118,9 @@ final class PassFiles {
         return context.resume(making).thenCompose(step -> {
             files.addAll(step.encoded.files());
             CompletableFuture<Void> stored = context.upload(step.encoded.uploads(), worker.due());
+            long bytes =
+                    step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
+            worker.uploads(bytes, stored);
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
                 watch(before, worker, memory);
@@ -122,8 +132,7 @@ final class PassFiles {
                 return Futures.allOf(before, stored).thenCompose(_ -> nextPiece(keyPrefix, worker));
             }
             uploads.add(stored);
-            unstoredBytes +=
-                    step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
+            unstoredBytes += bytes;
             return before;
         });
     }
