@@ -8,21 +8,26 @@ from ._checkpoint import Progress, Ticket
 from ._client import Client, checkpoint, connect, scan, stage, stream, transaction
 from ._errors import ErrorCode, TidewaterError
 from ._results import Receipt, Scan
+from ._stats import Activity, Ranking, TableStats, Top
 from ._stream import Stream
 from ._tables import StreamState, Table
 from ._transaction import Transaction, TransactionState
 
 __all__ = [
+    "Activity",
     "Client",
     "ErrorCode",
     "Progress",
+    "Ranking",
     "Receipt",
     "Scan",
     "Stream",
     "StreamState",
     "Table",
+    "TableStats",
     "Ticket",
     "TidewaterError",
+    "Top",
     "Transaction",
     "TransactionState",
     "checkpoint",

@@ -19,6 +19,7 @@ from ._parts import PartWriter, fitter_for
 from ._results import Receipt, Scan
 from ._router import Router
 from ._session import Session, Settings
+from ._stats import TableStats, Top
 from ._store import FileSource, parse_source
 from ._stream import Stream
 from ._tables import StreamState, Table, Tables
@@ -217,6 +218,15 @@ class Client:
         `since` is for a receipt's `pinned_name`, as in `Receipt.scan`.
         """
         return Scan.of(self._session, table, columns, where, limit, base_only, since)
+
+    def table_stats(self, table: str) -> TableStats:
+        """The table's rows, bytes, files, rate, last write and freshness. It reads no rows."""
+        return TableStats.from_reply(self._run(lambda router: router.call({"op": "table_stats", "table": table})))
+
+    def top(self, namespace: str | None = None, *, limit: int = 10) -> Top:
+        """The busiest, slowest and stalest tables and namespaces, of one namespace or of all that may be read."""
+        call = {"op": "top", "namespaces": None if namespace is None else [namespace], "limit": limit}
+        return Top.from_reply(self._run(lambda router: router.call(call)))
 
     def status(self) -> dict[str, Any]:
         return self._run(lambda router: router.call({"op": "status"}))

@@ -11,7 +11,7 @@ Message: TypeAlias = dict[str, Any]
 RING_SIZE = 2**32
 ROUTES: Message = {"op": "routes", "doubted": [], "wait_millis": 0}
 
-_FOR_ANY_NODE = ("routes", "status", "convert_rows")
+_FOR_ANY_NODE = ("routes", "status", "top", "convert_rows")
 _RESULT_OF = {
     "create_table": "table",
     "describe_table": "table",
@@ -34,6 +34,8 @@ _RESULT_OF = {
     "watch": "progress",
     "routes": "routes",
     "status": "status",
+    "table_stats": "stats",
+    "top": "top",
 }
 
 

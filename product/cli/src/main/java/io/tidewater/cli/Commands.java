@@ -25,6 +25,7 @@ import io.tidewater.cli.operate.BucketCommand;
 import io.tidewater.cli.operate.ManifestCommand;
 import io.tidewater.cli.operate.ShardCommand;
 import io.tidewater.cli.operate.StatusCommand;
+import io.tidewater.cli.operate.TopCommand;
 import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
 import io.tidewater.cli.rows.ScanCommand;
@@ -83,6 +84,7 @@ final class Commands implements Group {
                 ScanCommand.class,
                 CheckpointCommand.class,
                 StatusCommand.class,
+                TopCommand.class,
                 StreamCommand.class,
                 TransactionCommand.class,
                 SealCommand.class,

@@ -121,6 +121,16 @@ public final class Tidewater implements AutoCloseable {
         return await(async.tables().describe(TableName.parse(table))).definition();
     }
 
+    /** The table's rows, bytes, files, rate, last write and freshness. It reads no rows. */
+    public Reply.Stats tableStats(String table) {
+        return await(async.tables().stats(TableName.parse(table)));
+    }
+
+    /** The busiest, slowest and stalest tables and namespaces, of one namespace or of all that may be read. */
+    public Reply.Top top(@Nullable String namespace, int limit) {
+        return await(async.router().ask(new Call.Top(namespace == null ? null : List.of(namespace), limit)));
+    }
+
     public List<TableName> listTables() {
         return await(async.tables().list());
     }

@@ -167,6 +167,19 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
+    public CompletableFuture<Totals> totalsOf(BaseTable base) {
+        return versions.fetchJson(base.metadataKey())
+                .thenApplyAsync(
+                        json -> {
+                            Summary.Amount total = Summary.of(Metadata.parse(base.metadataKey(), json)
+                                            .currentSnapshot())
+                                    .total();
+                            return new Totals(total.rows(), total.bytes(), total.files());
+                        },
+                        executor);
+    }
+
+    @Override
     public CompletableFuture<List<String>> keysOf(BaseTable base) {
         return versions.fetch(base).thenComposeAsync(this::keysOf, executor);
     }

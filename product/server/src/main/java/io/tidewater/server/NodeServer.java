@@ -30,6 +30,7 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.HttpListener;
 import io.tidewater.server.metrics.Metrics;
 import io.tidewater.server.metrics.MonitoringApi;
+import io.tidewater.server.metrics.TableMetrics;
 import io.tidewater.server.scan.ScanApi;
 import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
@@ -219,8 +220,9 @@ public final class NodeServer implements AutoCloseable {
                         storage.region(),
                         settings.get(Options.SIGNED_URLS) ? storage.readSigner() : null)
                 .endpoints());
-        endpoints.addAll(
-                new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, storeThread).endpoints());
+        endpoints.addAll(new MonitoringApi(
+                        address, node::hasMetPeers, gateway::status, metrics, new TableMetrics(node), storeThread)
+                .endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.

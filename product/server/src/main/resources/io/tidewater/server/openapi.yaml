@@ -304,6 +304,42 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Opaque'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/stats:
+    parameters: [{$ref: '#/components/parameters/table'}]
+    get:
+      operationId: tableStats
+      summary: Gives a table's size, rate and freshness.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/StatsReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/top:
+    get:
+      operationId: top
+      summary: Names the busiest, slowest and stalest tables and namespaces.
+      parameters:
+        - {name: namespace, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/TopReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /metrics/tables:
+    get:
+      operationId: tableMetrics
+      summary: Gives the figures of the named tables in Prometheus's text format.
+      parameters:
+        - {name: tables, in: query, required: true, schema: {type: string}, description: Up to 100 names with commas between them.}
+      responses:
+        '200':
+          description: Success
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/status:
     get:
       operationId: status
@@ -404,6 +440,8 @@ components:
         - $ref: '#/components/schemas/ReadTabletCall'
         - $ref: '#/components/schemas/RoutesCall'
         - $ref: '#/components/schemas/StatusCall'
+        - $ref: '#/components/schemas/TableStatsCall'
+        - $ref: '#/components/schemas/TopCall'
         - $ref: '#/components/schemas/SplitShardCall'
     CreateTableCall:
       type: object
@@ -455,6 +493,19 @@ components:
         op: {const: drop_table}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
+    TableStatsCall:
+      type: object
+      required: [op, table]
+      properties:
+        op: {const: table_stats}
+        table: {$ref: '#/components/schemas/TableName'}
+    TopCall:
+      type: object
+      required: [op, limit]
+      properties:
+        op: {const: top}
+        namespaces: {type: array, items: {type: string}, description: Absent for all that the token may read.}
+        limit: {type: integer, format: int32, minimum: 1, maximum: 100}
     ListTablesCall:
       type: object
       description: Lists in order the tables of the shard that holds the position.
@@ -653,6 +704,8 @@ components:
         - $ref: '#/components/schemas/ProgressReply'
         - $ref: '#/components/schemas/TabletReply'
         - $ref: '#/components/schemas/RoutesReply'
+        - $ref: '#/components/schemas/StatsReply'
+        - $ref: '#/components/schemas/TopReply'
         - $ref: '#/components/schemas/StatusReply'
     ErrorReply:
       type: object
@@ -676,6 +729,42 @@ components:
         definition: {$ref: '#/components/schemas/TableDefinition'}
         base: {$ref: '#/components/schemas/BaseTable'}
         receipt: {$ref: '#/components/schemas/Receipt'}
+    StatsReply:
+      type: object
+      required: [result, rows, bytes, files, activity]
+      properties:
+        result: {const: stats}
+        rows: {type: integer, format: int64, description: As many as a scan gives.}
+        bytes: {type: integer, format: int64, description: The size of the base table's data files.}
+        files: {type: integer, format: int64}
+        activity: {$ref: '#/components/schemas/Activity'}
+    TopReply:
+      type: object
+      required: [result, tables, namespaces, unanswered]
+      properties:
+        result: {const: top}
+        tables: {$ref: '#/components/schemas/Ranking'}
+        namespaces: {$ref: '#/components/schemas/Ranking'}
+        unanswered: {type: array, items: {type: string}, description: Shards whose tables are left out.}
+    Ranking:
+      type: object
+      required: [busiest, slowest, stalest]
+      properties:
+        busiest: {type: array, items: {$ref: '#/components/schemas/Activity'}}
+        slowest: {type: array, items: {$ref: '#/components/schemas/Activity'}}
+        stalest: {type: array, items: {$ref: '#/components/schemas/Activity'}}
+    Activity:
+      type: object
+      required: [name, rows_per_second, bytes_per_second, pending_rows, pending_bytes, behind_millis, checkpoint_millis]
+      properties:
+        name: {type: string}
+        rows_per_second: {type: number}
+        bytes_per_second: {type: number}
+        last_write_millis: {type: integer, format: int64}
+        pending_rows: {type: integer, format: int64, description: Rows that are not in the base table yet.}
+        pending_bytes: {type: integer, format: int64}
+        behind_millis: {type: integer, format: int64, description: The age of the oldest pending row.}
+        checkpoint_millis: {type: integer, format: int64, description: The wait of the latest checkpoint.}
     TablesReply:
       type: object
       description: One shard's tables. The next shard starts at end.

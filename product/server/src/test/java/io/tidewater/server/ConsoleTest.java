@@ -48,6 +48,8 @@ class ConsoleTest {
             browser.click("#tables a");
             browser.awaitText("#table", "Tablet 0");
             assertThat(browser.text("#table")).contains("2\topen\t1,234", "1\tin the base table", "<b>bold</b> int");
+            assertThat(browser.text("#table")).contains("Freshness", "1,244\t", " behind");
+            browser.awaitText("#top a", "web.clicks");
         }
     }
 }

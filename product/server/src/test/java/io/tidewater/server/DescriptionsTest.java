@@ -13,7 +13,9 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Ranking;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -80,6 +82,8 @@ class DescriptionsTest {
                 Ticket.class,
                 Receipt.class,
                 Route.class,
+                Activity.class,
+                Ranking.class,
                 NodeStatus.class,
                 NodeStatus.ShardStatus.class,
                 NodeStatus.PoolStatus.class,
@@ -149,7 +153,14 @@ class DescriptionsTest {
                 .map(MatchResult::group)
                 .toList();
 
-        assertThat(shared.first.get("/metrics").text()).contains(named);
+        String table = shared.nameOnSecond("described");
+        shared.second.createTable(table);
+        shared.second.append(table, "s", 0, 1);
+        TestCluster.eventually("the pages have " + named, () -> {
+            String pages = shared.second.get("/metrics").text()
+                    + shared.second.get("/metrics/tables?tables=" + table).text();
+            return named.stream().allMatch(pages::contains);
+        });
     }
 
     private void assertVariants(String union, String tag, List<Class<?>> types) {

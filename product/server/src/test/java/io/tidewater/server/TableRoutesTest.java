@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.client.Tidewater;
 import java.net.http.HttpResponse;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -214,7 +215,7 @@ class TableRoutesTest {
     }
 
     @Test
-    void metricsCountAppendsAndWaitsWithoutNamingTables() {
+    void metricsCountAppendsAndWaitsWithoutASeriesForEachTable() {
         double before = http.metric("tidewater_append_seconds_count");
         http.createTable("routes.measured");
         http.append("routes.measured", "s", 0, 1);
@@ -223,8 +224,32 @@ class TableRoutesTest {
         assertThat(http.metric("tidewater_append_seconds_count")).isGreaterThan(before);
         assertThat(http.metric("tidewater_checkpoint_wait_seconds_count")).isPositive();
         assertThat(http.metric("tidewater_live_nodes")).isEqualTo(2);
-        assertThat(http.get("/metrics").text()).doesNotContain("routes.measured");
+        assertThat(http.get("/metrics").text().lines())
+                .filteredOn(line -> line.contains("routes.measured"))
+                .allMatch(line -> line.startsWith("tidewater_top_table_"));
         assertThat(http.get("/readyz").status()).isEqualTo(200);
+    }
+
+    @Test
+    void onlyAFewTablesHaveSeriesUnlessTheyAreAskedFor() {
+        IntStream.range(0, 70).parallel().forEach(i -> {
+            http.createTable("series.t" + i);
+            http.append("series.t" + i, "s", 0, 1 + i);
+        });
+
+        assertThat(Stream.of(http, other)
+                        .flatMap(node -> node.get("/metrics").text().lines()))
+                .filteredOn(line -> line.startsWith("tidewater_top_table_pending_rows"))
+                .hasSizeLessThanOrEqualTo(60);
+        TestCluster.eventually(
+                "the chosen table has its series",
+                () -> http.get("/metrics/tables?tables=series.t4,series.missing")
+                        .text()
+                        .contains("tidewater_table_rows{table=\"series.t4\"} 5.0"));
+        assertThat(other.get("/v1/tables/series.t4/stats").ok().path("rows").asLong())
+                .isEqualTo(5);
+        assertThat(http.get("/metrics/tables").code()).isEqualTo("bad_request");
+        assertThat(http.get("/v1/top?limit=101").code()).isEqualTo("bad_request");
     }
 
     private static String scan(Http node, String table, String request) {

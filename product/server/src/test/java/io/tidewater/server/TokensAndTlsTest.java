@@ -146,6 +146,19 @@ class TokensAndTlsTest {
     }
 
     @Test
+    void figuresAreOnlyOfWhatTheTokenMayRead() {
+        admin.append("ads.secret", "figures", 0, 1);
+        TestCluster.eventually(
+                "an admin sees the table", () -> admin.get("/v1/top").text().contains("ads.secret"));
+
+        assertThat(reader.get("/v1/top").ok().toString()).doesNotContain("ads");
+        for (String path :
+                List.of("/v1/top?namespace=ads", "/v1/tables/ads.secret/stats", "/metrics/tables?tables=ads.secret")) {
+            assertThat(reader.get(path).code()).as(path).isEqualTo("forbidden");
+        }
+    }
+
+    @Test
     void eachRoleDoesOnlyItsOwnWork() {
         Http writer = stranger.as(WEB_WRITER);
         writer.append("web.clicks", "s", 0, 2);

@@ -24,6 +24,20 @@ public record TableName(String namespace, String name) implements Comparable<Tab
         return new TableName(text.substring(0, dot), text.substring(dot + 1));
     }
 
+    /** Gives the text back, or fails as {@link ErrorCode#BAD_REQUEST} if no namespace could have it as its name. */
+    public static String requireNamespace(String text) {
+        if (!isPart(text)) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    quoted(text) + " is not a namespace: write 1 to " + MAX_PART_LENGTH + " letters, digits, _ or -");
+        }
+        return text;
+    }
+
+    private static String quoted(String text) {
+        return "\"" + (text.length() > 300 ? text.substring(0, 300) + "..." : text) + "\"";
+    }
+
     private static boolean isPart(String part) {
         for (int i = 0; i < part.length(); i++) {
             char c = part.charAt(i);
@@ -35,10 +49,9 @@ public record TableName(String namespace, String name) implements Comparable<Tab
     }
 
     private static TidewaterException invalid(String text) {
-        String shown = text.length() > 300 ? text.substring(0, 300) + "..." : text;
         return new TidewaterException(
                 ErrorCode.BAD_REQUEST,
-                "\"" + shown + "\" is not a table name: write namespace.name, each part of 1 to " + MAX_PART_LENGTH
+                quoted(text) + " is not a table name: write namespace.name, each part of 1 to " + MAX_PART_LENGTH
                         + " letters, digits, _ or -");
     }
 

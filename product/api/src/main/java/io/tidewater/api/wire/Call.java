@@ -67,6 +67,10 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
+    /** The table's size and activity, which its home gathers from all its tablets. */
+    @JsonTypeName("table_stats")
+    record TableStats(TableName table) implements ToTablet<Reply.Stats> {}
+
     /** Makes {@code schema} the one that follows {@code fromSchemaId}. */
     @JsonTypeName("alter_table")
     record AlterTable(TableName table, String tableId, int fromSchemaId, Schema schema)
@@ -332,6 +336,17 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("status")
     record GetStatus() implements Call<Reply.Status> {}
 
+    /**
+     * Asks any node which of the cluster's tables and namespaces stand out.
+     *
+     * @param namespaces absent for all that the caller may read
+     */
+    @JsonTypeName("top")
+    record Top(@Nullable List<String> namespaces, int limit) implements Call<Reply.Top> {
+        public static final int DEFAULT_LIMIT = 10;
+        public static final int MAX_LIMIT = 100;
+    }
+
     /** Splits the shard that holds {@code position}, unless {@code shard}, its name, shows that to be done already. */
     @JsonTypeName("split_shard")
     record SplitShard(long position, String shard) implements Routed<Reply.Done> {}
@@ -358,6 +373,16 @@ public sealed interface Call<R extends Reply> {
             List<Merge> merges,
             @Nullable String listKey,
             long incarnation) implements ToTablet<Reply.Done>, BetweenShards {}
+
+    /** A home asks another tablet for its part of a {@link TableStats}. */
+    @JsonTypeName("measure_tablet")
+    record MeasureTablet(TableName table, String tableId, int tablet, long incarnation)
+            implements ToTablet<Reply.TabletMeasure>, BetweenShards {}
+
+    /** Asks the shard that holds {@code position} for its part of a {@link Top}. */
+    @JsonTypeName("measure_shard")
+    record MeasureShard(long position, @Nullable List<String> namespaces, int limit)
+            implements Routed<Reply.ShardMeasure>, BetweenNodes {}
 
     /** Asks whether the shard that holds {@code position} still has rows in any of a split ancestor's packs. */
     @JsonTypeName("uses_packs")

@@ -8,9 +8,11 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.Ranking;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -59,6 +61,32 @@ public sealed interface Reply {
     /** A table and the current version of its base table. */
     @JsonTypeName("table")
     record Table(TableDefinition definition, BaseTable base, Receipt receipt) implements Reply {}
+
+    /**
+     * A table's size and activity.
+     *
+     * @param rows as many as a scan gives, the pending ones included
+     * @param bytes the size of the base table's data files
+     * @param files how many those are
+     */
+    @JsonTypeName("stats")
+    record Stats(long rows, long bytes, long files, Activity activity) implements Reply {}
+
+    /** {@code unanswered} names the shards that did not answer in time, whose tables are left out. */
+    @JsonTypeName("top")
+    record Top(Ranking tables, Ranking namespaces, List<String> unanswered) implements Reply {}
+
+    /** {@code activity} leaves out the pending rows, since only the home knows which of them it has published. */
+    @JsonTypeName("tablet_measure")
+    record TabletMeasure(Activity activity, List<Pending> pending) implements Reply {
+
+        /** The rows of a generation, or of a merge that ends with it. */
+        public record Pending(long generation, long rows, long bytes, long ageMillis) {}
+    }
+
+    /** The tables and namespaces of one shard that may stand out in the cluster. */
+    @JsonTypeName("shard_measure")
+    record ShardMeasure(List<Activity> tables, List<Activity> namespaces) implements Reply {}
 
     /** One shard's tables. The next shard starts at {@code end}. */
     @JsonTypeName("tables")

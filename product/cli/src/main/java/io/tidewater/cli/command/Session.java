@@ -69,6 +69,10 @@ public final class Session implements AutoCloseable {
         return client.async().checkpoints();
     }
 
+    public CompletableFuture<Reply.Top> top(Call.Top call) {
+        return client.async().router().ask(call);
+    }
+
     public Scans scans() {
         return client.async().scans();
     }

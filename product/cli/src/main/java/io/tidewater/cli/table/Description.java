@@ -1,10 +1,13 @@
 package io.tidewater.cli.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.terminal.TextTable;
+import io.tidewater.cli.terminal.Units;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +21,16 @@ record Description(
         int schemaId,
         List<Column> columns,
         @Nullable Long snapshotId,
-        String metadataLocation) {
+        String metadataLocation,
+        @JsonInclude(JsonInclude.Include.NON_NULL) Reply.@Nullable Stats stats) {
 
     record Column(int id, String name, String type, boolean required) {}
 
     static Description of(Reply.Table reply) {
+        return of(reply, null);
+    }
+
+    static Description of(Reply.Table reply, Reply.@Nullable Stats stats) {
         TableDefinition table = reply.definition();
         return new Description(
                 table.name(),
@@ -35,7 +43,8 @@ record Description(
                                 field.id(), field.name(), field.type().toString(), field.required()))
                         .toList(),
                 reply.receipt().snapshotId(),
-                reply.receipt().metadataLocation());
+                reply.receipt().metadataLocation(),
+                stats);
     }
 
     TextTable columnList() {
@@ -53,6 +62,28 @@ record Description(
                 .row("partitioned by", partitionBy.isEmpty() ? "-" : String.join(", ", partitionBy))
                 .row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
+        if (stats != null) {
+            addTo(facts, stats);
+        }
         return facts + "\n\n" + columnList();
+    }
+
+    private static void addTo(TextTable facts, Reply.Stats stats) {
+        Activity now = stats.activity();
+        facts.row("rows", Units.number(stats.rows()))
+                .row("bytes", Units.size(stats.bytes()))
+                .row("files", Units.number(stats.files()))
+                .row(
+                        "rate",
+                        Units.rate(now.rowsPerSecond()) + " rows/s, "
+                                + Units.size((long) Math.ceil(now.bytesPerSecond())) + "/s")
+                .row("last write", now.lastWriteMillis() == null ? "-" : Units.instant(now.lastWriteMillis()))
+                .row(
+                        "freshness",
+                        now.pendingRows() == 0
+                                ? "the base table has every row"
+                                : "the base table is " + Units.duration(Duration.ofMillis(now.behindMillis()))
+                                        + " behind, and lacks " + Units.number(now.pendingRows()) + " of the rows ("
+                                        + Units.size(now.pendingBytes()) + ")");
     }
 }

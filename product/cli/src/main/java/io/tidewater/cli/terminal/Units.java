@@ -16,6 +16,11 @@ public final class Units {
         return String.format(Locale.ROOT, "%,d", value);
     }
 
+    /** A small rate keeps two decimals, so that a trickle does not read as nothing. */
+    public static String rate(double perSecond) {
+        return String.format(Locale.ROOT, perSecond > 0 && perSecond < 10 ? "%.2f" : "%,.0f", perSecond);
+    }
+
     public static String size(long bytes) {
         if (bytes < 1024) {
             return bytes + " B";

@@ -43,6 +43,11 @@ public final class Tables {
         return caller.call(new Call.DescribeTable(table, true));
     }
 
+    /** The table's size and activity. It reads no rows. */
+    public CompletableFuture<Reply.Stats> stats(TableName table) {
+        return caller.call(new Call.TableStats(table));
+    }
+
     /** Every table, in order. */
     public CompletableFuture<List<TableName>> list() {
         return list(null, null, null, Integer.MAX_VALUE);

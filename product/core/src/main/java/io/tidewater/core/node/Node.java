@@ -1,6 +1,7 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -36,10 +37,12 @@ import io.tidewater.protocol.routing.Router;
 import io.tidewater.protocol.routing.RouterOptions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -224,6 +227,23 @@ public final class Node {
         return membership.ousted().applyToEither(levels.outdated(), reason -> reason);
     }
 
+    /** The tables and namespaces that stand out in this node's own shards. It waits for no takeover. */
+    public CompletableFuture<Reply.Top> ownTop(int limit) {
+        return Futures.done()
+                .thenComposeAsync(
+                        _ -> {
+                            Set<String> served = status().shards().stream()
+                                    .filter(NodeStatus.ShardStatus::serving)
+                                    .map(NodeStatus.ShardStatus::id)
+                                    .collect(Collectors.toSet());
+                            List<Route> own = routes.current().routes().stream()
+                                    .filter(route -> served.contains(route.shard()))
+                                    .toList();
+                            return TopSurvey.of(own, new Call.Top(null, limit), router, env.loop());
+                        },
+                        env.loop());
+    }
+
     public Stalls stalls() {
         return services.stalls();
     }
@@ -251,6 +271,8 @@ public final class Node {
             case Call.Routed<?> routed -> controller().shardRouter().accept(new Request(routed, reply));
             case Call.GetRoutes routes -> controller().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(controller().clusterStatus());
+            case Call.Top top ->
+                TopSurvey.of(routes.current().routes(), top, router, env.loop()).thenAccept(reply::complete);
             case Call.ConvertRows _ ->
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");

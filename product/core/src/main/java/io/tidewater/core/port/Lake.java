@@ -45,6 +45,9 @@ public interface Lake {
     CompletableFuture<Rewrite> rewrite(
             TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink);
 
+    /** What this version's data files add up to. It reads only metadata. */
+    CompletableFuture<Totals> totalsOf(BaseTable base);
+
     /** Every key that this version reaches, its own included. */
     CompletableFuture<List<String>> keysOf(BaseTable base);
 
@@ -73,6 +76,8 @@ public interface Lake {
     interface Sink {
         CompletableFuture<Void> store(List<Upload> objects);
     }
+
+    record Totals(long rows, long bytes, long files) {}
 
     record Upload(String key, byte[] bytes) {}
 

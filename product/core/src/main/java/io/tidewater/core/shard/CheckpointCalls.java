@@ -36,6 +36,7 @@ final class CheckpointCalls {
     private final Publisher publisher;
     private final PublishWaiters waiters;
     private final Scrubber lacks;
+    private final CheckpointWaits waits;
 
     CheckpointCalls(
             ShardContext context,
@@ -44,7 +45,8 @@ final class CheckpointCalls {
             Merger merger,
             Publisher publisher,
             PublishWaiters waiters,
-            Scrubber lacks) {
+            Scrubber lacks,
+            CheckpointWaits waits) {
         this.context = context;
         this.lookup = lookup;
         this.views = views;
@@ -52,6 +54,7 @@ final class CheckpointCalls {
         this.publisher = publisher;
         this.waiters = waiters;
         this.lacks = lacks;
+        this.waits = waits;
     }
 
     /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
@@ -121,6 +124,7 @@ final class CheckpointCalls {
                     }
                     publisher.want(tablet, own);
                     CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
+                    waits.watching(tablet, () -> isPublished(tablet, generations), woken);
                     Scheduler.Timer expiry = context.env()
                             .loop()
                             .schedule(Duration.ofMillis(call.waitMillis()), () -> woken.complete(null));

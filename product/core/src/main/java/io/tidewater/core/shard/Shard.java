@@ -67,6 +67,7 @@ public final class Shard {
     private final TableCalls tables;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
+    private final StatsCalls stats;
     private final TransactionCalls transactions;
     private @Nullable CompletableFuture<Void> splitting;
 
@@ -114,7 +115,9 @@ public final class Shard {
         transactions = new TransactionCalls(context, lookup, merger, publisher, waiters);
         streams = new StreamCalls(
                 context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);
-        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks);
+        var waits = new CheckpointWaits(node.env().loop());
+        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, waits);
+        stats = new StatsCalls(context, lookup, waits);
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
@@ -208,6 +211,9 @@ public final class Shard {
             case Call.Watch call -> checkpoints.watch(call, request.reply());
             case Call.Offer call -> checkpoints.offer(call);
             case Call.ReadTablet call -> checkpoints.read(call);
+            case Call.TableStats call -> stats.ofTable(call);
+            case Call.MeasureTablet call -> stats.ofTablet(call);
+            case Call.MeasureShard call -> stats.ofShard(call);
             case Call.CreateTable call -> tables.create(call);
             case Call.DescribeTable call ->
                 tables.describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()));

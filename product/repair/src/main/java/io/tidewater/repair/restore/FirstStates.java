@@ -100,6 +100,7 @@ final class FirstStates {
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 generations,
                 last + 1,
+                null,
                 null);
     }
 

@@ -40,7 +40,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
         }
     }
 
-    /** A listing without a namespace and a status pass, and must be cut down to what the bearer may see. */
+    /** A listing or ranking without a namespace and a status pass, and must be cut down to what the bearer may see. */
     public void require(Call<?> call) {
         switch (call) {
             case Call.BetweenNodes _ -> require(Role.NODE, EVERYWHERE);
@@ -49,6 +49,11 @@ public record Grant(Map<String, Role> roles, String bearer) {
             case Call.ListTables list -> {
                 if (list.namespace() != null) {
                     require(Role.READ, list.namespace());
+                }
+            }
+            case Call.Top top -> {
+                if (top.namespaces() != null) {
+                    top.namespaces().forEach(namespace -> require(Role.READ, namespace));
                 }
             }
             case Call.ConvertRows convert -> require(Role.WRITE, convert.table().namespace());
@@ -74,7 +79,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
             case Call.Append _, Call.OpenStream _, Call.DeleteStream _ -> Role.WRITE;
             case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
             case Call.OpenTransaction _, Call.CommitParts _, Call.DeleteTransaction _ -> Role.WRITE;
-            case Call.ListTransactions _ -> Role.READ;
+            case Call.ListTransactions _, Call.TableStats _ -> Role.READ;
             case Call.Seal _, Call.Compact _, Call.Watch _, Call.ScanTable _ -> Role.READ;
             default -> Role.ADMIN;
         };

@@ -7,6 +7,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.wire.Call;
 import java.util.HashSet;
@@ -105,6 +106,13 @@ public final class CallRules {
             case Call.SplitShard split -> {
                 within("position", split.position(), 0, HashSpace.SIZE - 1);
                 name("shard", split.shard(), MAX_SHORT_TEXT);
+            }
+            case Call.Top top -> {
+                within("limit", top.limit(), 1, Call.Top.MAX_LIMIT);
+                if (top.namespaces() != null) {
+                    within("the length of namespaces", top.namespaces().size(), 1, MAX_PAGE);
+                    top.namespaces().forEach(TableName::requireNamespace);
+                }
             }
             case Call.ConvertRows convert -> schema(convert.schema());
             case Call.DropTable drop -> tableId(drop.tableId());

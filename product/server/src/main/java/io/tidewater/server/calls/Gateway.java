@@ -136,6 +136,19 @@ public final class Gateway {
         });
     }
 
+    /** The tables and namespaces that stand out, among those that the sender may read. */
+    public CompletableFuture<Reply.Top> top(Call.Top call, Grant grant) {
+        return checked(
+                call,
+                grant,
+                () -> node.handle(Visibility.narrow(call, grant)).thenApply(reply -> {
+                    if (reply instanceof Reply.Failure failure) {
+                        throw failure.toException();
+                    }
+                    return (Reply.Top) reply;
+                }));
+    }
+
     /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
     CompletableFuture<? extends Reply> submit(Call<?> call, Grant grant, boolean direct) {
         if (call instanceof Call.ScanTable scan) {
@@ -147,6 +160,9 @@ public final class Gateway {
         if (call instanceof Call.ConvertRows rows) {
             return checked(
                     call, grant, () -> CompletableFuture.supplyAsync(() -> RowConverter.convert(rows), conversions));
+        }
+        if (call instanceof Call.Top top) {
+            return top(top, grant);
         }
         if (call instanceof Call.GetStatus) {
             return status(grant);

@@ -32,6 +32,12 @@ final class Visibility {
                         .thenApply(pages -> merge(pages, call.limit())));
     }
 
+    static Call.Top narrow(Call.Top call, Grant grant) {
+        return call.namespaces() != null || grant.seesEverything()
+                ? call
+                : new Call.Top(List.copyOf(grant.namespaces()), call.limit());
+    }
+
     /** A shard's problem, and a stall, may name any table. */
     static Reply.Status hideProblems(Reply.Status status) {
         List<NodeStatus> nodes = status.nodes().stream()

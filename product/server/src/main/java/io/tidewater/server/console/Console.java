@@ -16,7 +16,7 @@ public final class Console {
         }
         endpoints.add(file("/console/console.css", "console.css", "text/css"));
         endpoints.add(file("/console/icon.svg", "icon.svg", "image/svg+xml"));
-        for (String script : List.of("console.js", "nodes.js", "page.js", "plots.js", "tables.js")) {
+        for (String script : List.of("console.js", "nodes.js", "page.js", "plots.js", "tables.js", "top.js")) {
             endpoints.add(file("/console/" + script, script, "text/javascript"));
         }
         return endpoints;

@@ -7,6 +7,9 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.wire.Reply;
@@ -26,10 +29,11 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** The node's Prometheus metrics. None has a label for a table, since there are tens of thousands. */
+/** The node's Prometheus metrics. Those of single tables are in {@link TableMetrics}. */
 public final class Metrics {
-    private static final String PREFIX = "tidewater_";
+    static final String PREFIX = "tidewater_";
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Latencies latencies = new Latencies(registry);
@@ -102,10 +106,14 @@ public final class Metrics {
         counter("requests_refused", "Requests answered busy for lack of room", budget::refusals);
     }
 
-    Answer scrape(Reply.Status current) throws IOException {
+    Answer scrape(Reply.Status current, List<GaugeSnapshot> more) throws IOException {
         status = current;
+        return page(Stream.concat(registry.scrape().stream(), more.stream()).toList());
+    }
+
+    static Answer page(List<? extends MetricSnapshot> metrics) throws IOException {
         var text = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(text, registry.scrape());
+        PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(List.<MetricSnapshot>copyOf(metrics)));
         return new Answer(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
     }
 

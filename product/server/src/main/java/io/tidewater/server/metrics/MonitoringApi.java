@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.server.access.Grant;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The routes for supervisors, Prometheus and the console's plots. */
 public final class MonitoringApi {
@@ -26,6 +28,7 @@ public final class MonitoringApi {
 
     private final Function<Grant, CompletableFuture<Reply.Status>> status;
     private final Metrics metrics;
+    private final TableMetrics tables;
     private final Health health;
     private final History history;
 
@@ -35,9 +38,11 @@ public final class MonitoringApi {
             BooleanSupplier hasMetPeers,
             Function<Grant, CompletableFuture<Reply.Status>> status,
             Metrics metrics,
+            TableMetrics tables,
             Scheduler scheduler) {
         this.status = status;
         this.metrics = metrics;
+        this.tables = tables;
         this.health = new Health(address, hasMetPeers);
         this.history = new History(() -> status.apply(Grant.EVERYTHING), metrics.latencies(), scheduler);
         history.keepSampling();
@@ -49,6 +54,7 @@ public final class MonitoringApi {
                         .evenWhenBusy(),
                 Endpoint.of("GET", "/v1/history", waiting(this::history)).evenWhenBusy(),
                 Endpoint.of("GET", "/metrics", waiting(this::scrape)).evenWhenBusy(),
+                Endpoint.of("GET", "/metrics/tables", waiting(this::scrapeTables)),
                 Endpoint.of("GET", "/healthz", waiting(this::alive)).withoutToken(),
                 Endpoint.of("GET", "/readyz", waiting(this::ready)).withoutToken());
     }
@@ -60,7 +66,25 @@ public final class MonitoringApi {
 
     private Answer scrape(Exchange exchange) throws IOException {
         exchange.grant().require(Role.READ, Grant.EVERYWHERE);
-        return metrics.scrape(fetchStatus(exchange));
+        return metrics.scrape(fetchStatus(exchange), exchange.await(tables.ofThisNode()));
+    }
+
+    private Answer scrapeTables(Exchange exchange) throws IOException {
+        List<TableName> wanted = Stream.of(exchange.parameters()
+                        .only("tables")
+                        .text("tables")
+                        .orElseThrow(() -> new TidewaterException(
+                                ErrorCode.BAD_REQUEST, "name the tables, as in ?tables=web.clicks,web.visits"))
+                        .split(",", -1))
+                .map(name -> TableName.parse(name.strip()))
+                .distinct()
+                .toList();
+        if (wanted.size() > TableMetrics.MOST_ASKED_FOR) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED, "one scrape takes at most " + TableMetrics.MOST_ASKED_FOR + " tables");
+        }
+        wanted.forEach(table -> exchange.grant().require(Role.READ, table.namespace()));
+        return Metrics.page(exchange.await(tables.of(wanted)));
     }
 
     /** The status comes from the protocol's thread, so getting one shows that the thread still turns. */

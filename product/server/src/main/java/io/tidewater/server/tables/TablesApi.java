@@ -53,6 +53,8 @@ public final class TablesApi {
                 Endpoint.of("GET", "/v1/tables/{table}", this::describe),
                 Endpoint.of("PATCH", "/v1/tables/{table}", waiting(this::alter)),
                 Endpoint.of("DELETE", "/v1/tables/{table}", waiting(this::drop)),
+                Endpoint.of("GET", "/v1/tables/{table}/stats", waiting(this::stats)),
+                Endpoint.of("GET", "/v1/top", waiting(this::top)).evenWhenBusy(),
                 Endpoint.of("GET", "/v1/tables/{table}/manifest", LargeReplies.reading(this::manifest)));
     }
 
@@ -116,6 +118,21 @@ public final class TablesApi {
     private Answer drop(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
         return Answer.json(exchange.await(client.tables(exchange).drop(table)));
+    }
+
+    private Answer stats(Exchange exchange) {
+        TableName table = exchange.parameters().only().table();
+        return Answer.json(exchange.await(client.tables(exchange).stats(table)));
+    }
+
+    private Answer top(Exchange exchange) {
+        Parameters query = exchange.parameters().only("namespace", "limit");
+        var call = new Call.Top(
+                query.text("namespace").map(List::of).orElse(null),
+                query.number("limit", 1, Call.Top.MAX_LIMIT)
+                        .map(Math::toIntExact)
+                        .orElse(Call.Top.DEFAULT_LIMIT));
+        return Answer.json(exchange.await(client.gateway().top(call, exchange.grant())));
     }
 
     private Answer manifest(Exchange exchange) {

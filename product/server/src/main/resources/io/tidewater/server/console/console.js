@@ -2,8 +2,10 @@ import { nodes, troubles } from "./nodes.js";
 import { byId, get } from "./page.js";
 import { plots } from "./plots.js";
 import { listTables, showTable } from "./tables.js";
+import { showTop } from "./top.js";
 
 const REFRESH_MILLIS = 2000;
+const TOP_MILLIS = 5000;
 const TYPING_MILLIS = 200;
 
 function verdict(look, text) {
@@ -25,9 +27,9 @@ async function refresh() {
   }
 }
 
-async function keepRefreshing() {
-  if (!document.hidden) await refresh();
-  setTimeout(keepRefreshing, REFRESH_MILLIS);
+async function repeat(show, millis) {
+  if (!document.hidden) await show();
+  setTimeout(repeat, millis, show, millis);
 }
 
 let typing;
@@ -42,6 +44,7 @@ byId("sign-in").onsubmit = (event) => {
 };
 window.onhashchange = showTable;
 
-keepRefreshing();
+repeat(refresh, REFRESH_MILLIS);
+repeat(showTop, TOP_MILLIS);
 listTables();
 showTable();

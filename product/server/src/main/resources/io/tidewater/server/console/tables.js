@@ -1,4 +1,4 @@
-import { byId, bytes, duration, element, get, grid, note } from "./page.js";
+import { byId, bytes, count, duration, element, get, grid, note } from "./page.js";
 
 const PAGE = 100;
 let latestListing = 0;
@@ -30,7 +30,9 @@ export async function showTable() {
 }
 
 async function describe(encodedName) {
-  const { table, tablets } = await get(`/v1/tables/${encodeURIComponent(decodeURIComponent(encodedName))}/manifest`);
+  const path = `/v1/tables/${encodeURIComponent(decodeURIComponent(encodedName))}`;
+  const measured = get(`${path}/stats`).then(figures, (failure) => element("p", { class: "bad" }, failure.message));
+  const { table, tablets } = await get(`${path}/manifest`);
   const { definition, receipt } = table;
   const refresh = element("a", { href: location.hash }, "refresh");
   refresh.onclick = showTable;
@@ -39,8 +41,21 @@ async function describe(encodedName) {
     element("h2", {}, definition.name, " · ", refresh),
     element("p", {}, columnsOf(definition.schemas.at(-1)) + partitioning),
     note(receipt.snapshot_id ? `Snapshot ${receipt.snapshot_id} in ${receipt.metadata_location}` : "The base table has no rows yet."),
+    await measured,
     ...tablets.flatMap(generations),
   ];
+}
+
+function figures(stats) {
+  const { activity } = stats;
+  return grid(["Rows", "Bytes", "Files", "Rate", "Last write", "Freshness"], [[
+    stats.rows.toLocaleString("en"),
+    bytes(stats.bytes),
+    stats.files.toLocaleString("en"),
+    `${count(activity.rows_per_second)} rows/s`,
+    activity.last_write_millis ? new Date(activity.last_write_millis).toLocaleString() : "–",
+    activity.pending_rows ? `${duration(activity.behind_millis)} behind` : "up to date",
+  ]]);
 }
 
 const columnsOf = (schema) => schema.fields.map(({ name, type }) => `${name} ${type.type ?? type}`).join(", ");

@@ -207,6 +207,15 @@ public final class ToyLake implements Lake {
     }
 
     @Override
+    public CompletableFuture<Totals> totalsOf(BaseTable base) {
+        return load(base).thenApply(metadata -> {
+            long rows =
+                    metadata.stamps().stream().mapToLong(Metadata.Stamped::rows).sum();
+            return new Totals(rows, rows * Long.BYTES, metadata.files().size());
+        });
+    }
+
+    @Override
     public void prefetch(BaseTable base) {
         // Nothing is cached, so that every commit depends on its parent still being stored.
     }

@@ -188,7 +188,7 @@ public sealed interface LogRecord {
     record Forget(TabletRef tablet, String name, long token) implements OfTablet {}
 
     /** At the home: a batch's files are stored, and stay until they are committed or unstaged. */
-    record Staged(TabletRef tablet, StagedBatch batch, long upload) implements OfTablet {}
+    record Staged(TabletRef tablet, StagedBatch batch, long upload, int batchBytes) implements OfTablet {}
 
     /** At the home: no commit may have this batch any more, so its list and its {@code files} are garbage. */
     record Unstaged(TabletRef tablet, StagedBatch batch, List<String> files) implements OfTablet {}

@@ -34,7 +34,8 @@ public record SavedTablet(
         List<SavedMerge> merges,
         List<SavedGeneration> generations,
         long openGeneration,
-        @Nullable Long ticketBase) {
+        @Nullable Long ticketBase,
+        @Nullable Long lastWriteMillis) {
     /**
      * What only a table's first tablet holds.
      *
@@ -67,6 +68,7 @@ public record SavedTablet(
                 merges,
                 generations.stream().map(SavedGeneration::withoutRows).toList(),
                 openGeneration,
-                ticketBase);
+                ticketBase,
+                lastWriteMillis);
     }
 }

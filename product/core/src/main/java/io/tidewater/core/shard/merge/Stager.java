@@ -121,7 +121,8 @@ public final class Stager {
                                                 context.commitTimeMillis());
                                         return context.log()
                                                 .submit(
-                                                        new LogRecord.Staged(home.ref(), staged, lot.number()),
+                                                        new LogRecord.Staged(
+                                                                home.ref(), staged, lot.number(), batch.batch().length),
                                                         ShardLog.Pace.GATHER);
                                     }));
             return logged.whenComplete((result, failure) -> {

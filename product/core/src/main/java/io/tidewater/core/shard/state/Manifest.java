@@ -48,6 +48,7 @@ public final class Manifest implements LogState {
     private final long incarnation;
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
     private final TableNames names = new TableNames();
+    private final ActiveTablets active = new ActiveTablets();
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
@@ -197,6 +198,7 @@ public final class Manifest implements LogState {
             case LogRecord.Append append -> {
                 return append(
                         append,
+                        append.batch().length,
                         tablet,
                         () -> tablet.generations()
                                 .add(
@@ -206,7 +208,7 @@ public final class Manifest implements LogState {
                                         writtenAtMillis));
             }
             case LogRecord.Uploaded uploaded -> {
-                return append(uploaded.append(), tablet, () -> {
+                return append(uploaded.append(), uploaded.batchBytes(), tablet, () -> {
                     ledger.commit(uploaded.upload());
                     holdings.add(new Snapshot.Pack(uploaded.key(), uploaded.sizeBytes()));
                     tablet.generations().add(uploaded, writtenAtMillis);
@@ -308,25 +310,26 @@ public final class Manifest implements LogState {
                             + " has no room to remember more staged parts. Commit some, drop tables or add nodes");
         }
         home.staged().add(staged.batch());
+        active.count(home, staged.batch().rows(), staged.batchBytes(), writtenAtMillis);
         ledger.commit(staged.upload());
         return Outcome.DONE;
     }
 
-    private Outcome commit(LogRecord.Append small, Tablet home, Runnable addRows) {
+    private Outcome commit(LogRecord.Append small, int bytes, Tablet home, Runnable addRows) {
         var attempt = Transactions.Attempt.of(small);
         return home.transactions().obstacleTo(attempt, rationBytes()).orElseGet(() -> {
             home.transactions().take(attempt, small.rows(), writtenAtMillis);
             if (small.rows() > 0) {
                 addRows.run();
-                rowsAdded += small.rows();
+                countWrite(home, small.rows(), bytes);
             }
             return Outcome.DONE;
         });
     }
 
-    private Outcome append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
+    private Outcome append(LogRecord.Append append, int bytes, Tablet tablet, Runnable addRows) {
         if (append.commit()) {
-            return commit(append, tablet, addRows);
+            return commit(append, bytes, tablet, addRows);
         }
         switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
@@ -336,11 +339,16 @@ public final class Manifest implements LogState {
             case Streams.Fresh _ -> {
                 if (append.rows() > 0) {
                     addRows.run();
-                    rowsAdded += append.rows();
+                    countWrite(tablet, append.rows(), bytes);
                 }
             }
         }
         return Outcome.DONE;
+    }
+
+    private void countWrite(Tablet tablet, int rows, int bytes) {
+        rowsAdded += rows;
+        active.count(tablet, rows, bytes, writtenAtMillis);
     }
 
     private Outcome create(LogRecord.Create create) {
@@ -472,6 +480,7 @@ public final class Manifest implements LogState {
         lastChanged.add(tablet);
         tablet.placeAt(tabletsAdded++);
         tablet.shareSchemas(schemas);
+        active.includeIfPending(tablet);
         writerBytes += tablet.writerBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
         if (tablet.isHome() && !tablet.isDropped()) {
@@ -510,6 +519,10 @@ public final class Manifest implements LogState {
     /** The tablet that holds this name, even if its drop is under way. */
     public @Nullable Tablet named(TableName table, int index) {
         return tablets.get(new Key(table, index));
+    }
+
+    public ActiveTablets active() {
+        return active;
     }
 
     public TableNames names() {

@@ -35,6 +35,10 @@ public final class Tablet {
     private long place;
     private boolean removed;
 
+    // Kept by ActiveTablets. They lie here so that an append needs no look-up.
+    ActiveTablets.@Nullable Meter meter;
+    long lastWriteMillis;
+
     Tablet(
             TableDefinition definition,
             int index,
@@ -86,6 +90,7 @@ public final class Tablet {
                 saved.staged(),
                 generations,
                 saved.home() == null ? null : Home.restore(saved.home()));
+        tablet.lastWriteMillis = Objects.requireNonNullElse(saved.lastWriteMillis(), 0L);
         if (saved.ticketBase() != null) {
             tablet.renumber(new GenerationNumbering(saved.ticketBase()));
         }
@@ -116,7 +121,8 @@ public final class Tablet {
                 generations.merges().stream().map(SavedMerge::of).toList(),
                 generations.unmerged().stream().map(SavedGeneration::of).toList(),
                 generations.open(),
-                numbering.equals(GenerationNumbering.FIRST) ? null : numbering.base());
+                numbering.equals(GenerationNumbering.FIRST) ? null : numbering.base(),
+                lastWriteMillis());
     }
 
     public TabletRef ref() {
@@ -151,6 +157,16 @@ public final class Tablet {
 
     public Generations generations() {
         return generations;
+    }
+
+    /** When its log last stored rows, if that is known. */
+    public @Nullable Long lastWriteMillis() {
+        return lastWriteMillis == 0 ? null : lastWriteMillis;
+    }
+
+    /** An idle tablet has none. */
+    public ActiveTablets.@Nullable Meter meter() {
+        return meter;
     }
 
     public GenerationNumbering numbering() {

@@ -108,8 +108,8 @@ class TransactionsTest {
 
     @Test
     void aSecondCopyOfABatchIsLeftToTheSweepForOrphans() {
-        log(new LogRecord.Staged(HOME, batch(0, "first"), 1));
-        assertThat(log(new LogRecord.Staged(HOME, batch(0, "second"), 2))).isEqualTo(Outcome.DONE);
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 1, 40));
+        assertThat(log(new LogRecord.Staged(HOME, batch(0, "second"), 2, 40))).isEqualTo(Outcome.DONE);
         log(new LogRecord.Unstaged(HOME, batch(0, "second"), List.of("file")));
 
         assertThat(home().staged().batches()).containsExactly(batch(0, "first"));
@@ -118,11 +118,11 @@ class TransactionsTest {
 
     @Test
     void aPartIsWholeOnlyWithExactlyItsBatches() {
-        log(new LogRecord.Staged(HOME, batch(1, "second"), 1));
+        log(new LogRecord.Staged(HOME, batch(1, "second"), 1, 40));
         assertThat(home().staged().whole(new Part("part", 1), 1)).isEmpty();
         assertThat(home().staged().whole(new Part("part", 2), 1)).isEmpty();
 
-        log(new LogRecord.Staged(HOME, batch(0, "first"), 2));
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 2, 40));
         assertThat(home().staged().whole(new Part("part", 1), 1)).isEmpty();
         assertThat(home().staged().whole(new Part("part", 2), 1)).isPresent();
     }
@@ -130,7 +130,7 @@ class TransactionsTest {
     @Test
     void aCommittedBatchCannotBeUnstaged() {
         StagedBatch batch = batch(0, "list");
-        log(new LogRecord.Staged(HOME, batch, 1));
+        log(new LogRecord.Staged(HOME, batch, 1, 40));
         log(new LogRecord.Published(
                 HOME,
                 "v0",
@@ -150,11 +150,11 @@ class TransactionsTest {
 
     @Test
     void theRationStopsGrowthAndNotTheNextRunOfAJob() {
-        log(new LogRecord.Staged(HOME, batch(0, "first"), 1));
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 1, 40));
         log(new LogRecord.Ration(100L));
 
         assertRefused(new LogRecord.Hold(HOME, "another", 9, 0), ErrorCode.LIMIT_EXCEEDED);
-        assertRefused(new LogRecord.Staged(HOME, batch(1, "second"), 2), ErrorCode.LIMIT_EXCEEDED);
+        assertRefused(new LogRecord.Staged(HOME, batch(1, "second"), 2, 40), ErrorCode.LIMIT_EXCEEDED);
         hold(2);
         assertRefused(commit(2, 1, "x".repeat(1000), 7), ErrorCode.LIMIT_EXCEEDED);
         assertThat(log(commit(2, 1, "short", 7))).isEqualTo(Outcome.DONE);
@@ -163,7 +163,7 @@ class TransactionsTest {
     @Test
     void anAcceptedLossFencesTheHolderAndForgetsTheParts() {
         log(commit(1, 1, "a", 7));
-        log(new LogRecord.Staged(HOME, batch(0, "first"), 1));
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 1, 40));
 
         var _ = new Reconciler(List.of(manifest), Set.of(SHARD), 0);
 

@@ -1,0 +1,51 @@
+"""Seeing and managing tables, one at a time and by namespace."""
+
+import uuid
+from datetime import timedelta
+
+import pyarrow as pa
+import pytest
+
+import tidewater
+from tidewater import TidewaterError
+
+NODES = 1
+
+
+@pytest.fixture
+def namespace() -> str:
+    return f"n{uuid.uuid4().hex}"
+
+
+def write(tw: tidewater.Client, table: str, rows: int) -> None:
+    with tw.stream(table, uuid.uuid4().hex) as stream:
+        stream.append(pa.table({"id": range(rows)}))
+
+
+def test_stats_follow_rows_into_the_base_table(tw: tidewater.Client, namespace: str) -> None:
+    table = tw.create_table(f"{namespace}.t", {"id": "int64"}, tablets=2).name
+    empty = tw.table_stats(table)
+    assert (empty.rows, empty.bytes, empty.files, empty.activity.last_write) == (0, 0, 0, None)
+
+    write(tw, table, 100)
+    tw.checkpoint(table)
+    assert tw.table_stats(table).activity.behind == timedelta(0)
+    write(tw, table, 7)
+
+    stats = tw.table_stats(table)
+    assert (stats.rows, stats.files, stats.activity.pending_rows) == (107, 1, 7)
+    assert stats.bytes > 100
+    assert stats.activity.last_write is not None
+
+
+def test_top_names_a_namespace_and_its_tables(tw: tidewater.Client, namespace: str) -> None:
+    for name, rows in [("a", 3), ("b", 4)]:
+        write(tw, tw.create_table(f"{namespace}.{name}", {"id": "int64"}).name, rows)
+
+    while (top := tw.top(namespace)).unanswered:
+        pass
+
+    assert {each.name for each in top.tables.stalest} == {f"{namespace}.a", f"{namespace}.b"}
+    assert [(each.name, each.pending_rows) for each in top.namespaces.stalest] == [(namespace, 7)]
+    with pytest.raises(TidewaterError, match="is not a namespace"):
+        tw.top("web.clicks")
