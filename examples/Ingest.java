@@ -8,7 +8,7 @@ public class Ingest {
 
     public static void main(String[] arguments) {
         String table = arguments[0];
-        try (var tidewater = Tidewater.connect(System.getenv("TIDEWATER_URL"))) {
+        try (var tidewater = Tidewater.connect()) {
             try (var stream = tidewater.stream(table, "clicks-1")) {
                 int first = stream.cursor() == null ? 0 : Integer.parseInt(stream.cursor());
                 for (int page = first; page < PAGES; page++) {

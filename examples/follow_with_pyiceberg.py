@@ -3,16 +3,16 @@
 usage: python follow_with_pyiceberg.py TABLE POSITION_FILE
 """
 
-import os
 import sys
 from pathlib import Path
 
 import pyarrow as pa
-from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import ArrowScan
 from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.snapshots import Operation
+
+from read_with_pyiceberg import open_catalog
 
 
 def rows_since(table: Table, position: int | None) -> tuple[pa.Table, int | None]:
@@ -39,8 +39,8 @@ def rows_since(table: Table, position: int | None) -> tuple[pa.Table, int | None
 
 
 if __name__ == "__main__":
-    node, saved = os.environ["TIDEWATER_URL"].split(",")[0], Path(sys.argv[2])
-    loaded = RestCatalog("tidewater", uri=f"{node}/iceberg").load_table(sys.argv[1])
+    saved = Path(sys.argv[2])
+    loaded = open_catalog().load_table(sys.argv[1])
     rows, reached = rows_since(loaded, int(saved.read_text()) if saved.exists() else None)
     print(f"PyIceberg read {rows.num_rows} new rows")
     if reached is not None:

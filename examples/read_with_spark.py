@@ -5,27 +5,27 @@ usage: spark-submit --jars ICEBERG_JARS read_with_spark.py TABLE
 The jars are org.apache.iceberg's iceberg-spark-runtime-4.1_2.13 and iceberg-aws-bundle.
 """
 
-import os
 import sys
 
 import tidewater
 from pyspark.sql import DataFrame, SparkSession
 
+from catalog_settings import catalog_settings
+
 
 def start_spark() -> SparkSession:
-    node = os.environ["TIDEWATER_URL"].split(",")[0]
     settings = {
         # Receipts, and whatever has been merged so far.
         "spark.sql.catalog.tidewater": "org.apache.iceberg.spark.SparkCatalog",
         "spark.sql.catalog.tidewater.type": "rest",
-        "spark.sql.catalog.tidewater.uri": f"{node}/iceberg",
         # Every acknowledged row, with no Tidewater client: `select * from fresh.web.clicks`.
         "spark.sql.catalog.fresh": "org.apache.iceberg.spark.SparkCatalog",
         "spark.sql.catalog.fresh.type": "rest",
-        "spark.sql.catalog.fresh.uri": f"{node}/iceberg",
         "spark.sql.catalog.fresh.warehouse": "fresh",
         "spark.sql.catalog.fresh.cache-enabled": "false",
     }
+    for catalog in ("tidewater", "fresh"):
+        settings |= {f"spark.sql.catalog.{catalog}.{name}": value for name, value in catalog_settings().items()}
     return SparkSession.builder.config(map=dict(settings)).getOrCreate()
 
 

@@ -1,16 +1,20 @@
 """The Python client and the CLI against two nodes that serve only HTTPS and want tokens."""
 
+import shutil
 import ssl
 import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import tidewater
 import trustme
 from tidewater import TidewaterError
 
-from harness import Cluster, answers, free_port, store_variables, wait_until
+from harness import JDK_17, ROOT, SPARK_ENV, Cluster, answers, free_port, iceberg_jars, store_variables, wait_until
+from test_examples import run
 
 TOKEN = "admin-0123456789abcdef"
 
@@ -58,6 +62,27 @@ def test_both_clients_write_checkpoint_and_read(secured: Cluster) -> None:
 
         assert sorted(tw.checkpoint("safe.rows").to_arrow()["id"].to_pylist()) == list(range(9))
     assert secured.count("safe.rows") == 9
+
+
+def test_the_examples_need_only_the_variables(secured: Cluster, tmp_path: Path) -> None:
+    def example(*command: object) -> str:
+        # PyIceberg would prefer these two to its own setting.
+        env = {"PYTHONPATH": str(ROOT / "python/src"), "REQUESTS_CA_BUNDLE": "", "CURL_CA_BUNDLE": ""}
+        return run(*command, cwd=ROOT / "examples", env=secured.env | SPARK_ENV | env)
+
+    [jar] = (ROOT / "product/client/target").glob("tidewater-client-*-shaded.jar")
+    trust = shutil.copyfile(JDK_17 / "lib/security/cacerts", tmp_path / "trust")
+    keytool = [JDK_17 / "bin/keytool", "-importcert", "-noprompt", "-keystore", trust, "-storepass", "changeit"]
+    example(*keytool, "-file", secured.env["TIDEWATER_CA_FILE"])
+    spark = [Path(sys.prefix) / "bin/spark-submit", "--master", "local[2]", "--jars", iceberg_jars()]
+    spark += ["--driver-java-options", f"-Djavax.net.ssl.trustStore={trust}"]
+    secured.run("table", "create", "web.clicks", "--columns", "id long not null, url string")
+
+    example(JDK_17 / "bin/java", "-cp", jar, "Ingest.java", "web.clicks")
+
+    assert "read 100 rows" in example(sys.executable, "read_with_pyiceberg.py", "web.clicks")
+    assert "read 100 new rows" in example(sys.executable, "follow_with_pyiceberg.py", "web.clicks", tmp_path / "saved")
+    assert "read 100 rows" in example(*spark, "read_with_spark.py", "web.clicks")
 
 
 @pytest.mark.parametrize(

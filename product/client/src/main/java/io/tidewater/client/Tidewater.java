@@ -36,7 +36,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,11 @@ public final class Tidewater implements AutoCloseable {
     private final OpenWriters writers;
 
     private Tidewater(Builder settings) {
-        transport = new HttpTransport(settings.http);
+        FileSource files = settings.files.get();
+        HttpOptions options = HttpOptions.defaults()
+                .withToken(settings.token.get().orElse(null))
+                .withCaFile(settings.caFile.get().orElse(null));
+        transport = new HttpTransport(options);
         waiter = new Waiter(transport);
         Scheduler scheduler = transport.scheduler();
         Transport wrapped = settings.wrapper.apply(transport);
@@ -85,8 +91,13 @@ public final class Tidewater implements AutoCloseable {
                 new Streams(router, scheduler, writers),
                 new Transactions(router, scheduler),
                 new Checkpoints(router, scheduler, writers),
-                new Scans(router, transport, writers, new Store(settings.files, settings.http.caFile())),
+                new Scans(router, transport, writers, new Store(files, options.caFile())),
                 router);
+    }
+
+    /** Connects to {@code TIDEWATER_URL}, or to a node on this machine if that is not set. */
+    public static Tidewater connect() {
+        return connect(Variables.OF_PROCESS.url());
     }
 
     /** {@code urls} names any of the nodes, separated by commas. Nothing is sent until the first operation. */
@@ -94,6 +105,7 @@ public final class Tidewater implements AutoCloseable {
         return builder(urls).build();
     }
 
+    /** The token, the CA file and the source of files come from the {@code TIDEWATER_*} variables, unless they are set. */
     public static Builder builder(String urls) {
         return new Builder(urls);
     }
@@ -263,11 +275,12 @@ public final class Tidewater implements AutoCloseable {
         private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
 
         private final List<String> seeds;
-        private HttpOptions http = HttpOptions.defaults();
+        private Supplier<Optional<String>> token = Variables.OF_PROCESS::token;
+        private Supplier<Optional<Path>> caFile = Variables.OF_PROCESS::caFile;
         private RouterOptions routing =
                 RouterOptions.defaults().withAppendLinger(APPEND_LINGER).withConnectTimeout(CONNECT_TIMEOUT);
         private UnaryOperator<Transport> wrapper = UnaryOperator.identity();
-        private FileSource files = FileSource.STORE;
+        private Supplier<FileSource> files = Variables.OF_PROCESS::files;
         private boolean abandonWriters;
 
         private Builder(String urls) {
@@ -278,13 +291,13 @@ public final class Tidewater implements AutoCloseable {
         }
 
         public Builder token(@Nullable String token) {
-            http = http.withToken(token);
+            this.token = () -> Optional.ofNullable(token);
             return this;
         }
 
         /** PEM certificates to trust in place of the JDK's. */
         public Builder caFile(@Nullable Path file) {
-            http = http.withCaFile(file);
+            caFile = () -> Optional.ofNullable(file);
             return this;
         }
 
@@ -296,7 +309,7 @@ public final class Tidewater implements AutoCloseable {
 
         /** Where scans get a table's files: from the store unless set, and from a node if the store is out of reach. */
         public Builder files(FileSource source) {
-            files = source;
+            files = () -> source;
             return this;
         }
 

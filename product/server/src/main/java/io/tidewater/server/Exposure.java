@@ -3,8 +3,11 @@ package io.tidewater.server;
 import static io.tidewater.server.settings.ServerSettings.invalid;
 
 import io.tidewater.client.http.HttpOptions;
+import io.tidewater.client.http.HttpTransport;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Tokens;
+import io.tidewater.server.http.Connections;
+import io.tidewater.server.http.HttpListener;
 import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
 import io.vertx.core.buffer.Buffer;
@@ -13,6 +16,11 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node listens, what it is called, and whom it lets in. Unsafe combinations fail before anything is bound. */
@@ -20,21 +28,24 @@ final class Exposure {
     private final ServerSettings settings;
     private final HostAndPort listen;
     private final InetSocketAddress socket;
-    private final @Nullable Tokens tokens;
+    private final Map<Path, String> textsAtStart = new HashMap<>();
     private final @Nullable PemKeyCertOptions tls;
+    private volatile @Nullable Tokens tokens;
+    private @Nullable HttpOptions towardsPeers;
 
     Exposure(ServerSettings settings) {
         this.settings = settings;
         listen = settings.get(Options.LISTEN);
         socket = new InetSocketAddress(listen.host(), listen.port());
-        tokens = settings.find(Options.TOKENS_FILE).map(Tokens::read).orElse(null);
+        tokens = settings.find(Options.TOKENS_FILE)
+                .map(file -> Tokens.parse(file, textAtStart(file)))
+                .orElse(null);
+        settings.find(Options.TLS_CA).ifPresent(this::textAtStart);
         tls = settings.find(Options.TLS_CERT)
                         .or(() -> settings.find(Options.TLS_KEY))
                         .isEmpty()
                 ? null
-                : new PemKeyCertOptions()
-                        .setCertValue(pem(settings.get(Options.TLS_CERT)))
-                        .setKeyValue(pem(settings.get(Options.TLS_KEY)));
+                : pair(textAtStart(settings.get(Options.TLS_CERT)), textAtStart(settings.get(Options.TLS_KEY)));
         if (socket.isUnresolved()) {
             throw invalid("cannot listen on " + listen.host() + ": the name has no address");
         }
@@ -80,18 +91,60 @@ final class Exposure {
     }
 
     Gate gate(String address) {
-        return tokens == null ? Gate.forLoopback(address) : Gate.of(tokens);
+        return tokens == null ? Gate.forLoopback(address) : Gate.of(() -> Objects.requireNonNull(tokens));
     }
 
-    HttpOptions towardsPeers(String address) {
-        return HttpOptions.defaults()
-                .withToken(tokens == null ? null : tokens.nodeToken())
-                .withCaFile(settings.find(Options.TLS_CA).orElse(null))
-                .withHeader("Tidewater-Routing", "direct")
-                .withHeader("Tidewater-Node", address);
+    /** The same object until the node's token or its authorities change. */
+    synchronized HttpOptions towardsPeers(String address) {
+        if (towardsPeers == null) {
+            Tokens known = tokens;
+            towardsPeers = HttpOptions.defaults()
+                    .withToken(known == null ? null : known.nodeToken())
+                    .withCaFile(settings.find(Options.TLS_CA).orElse(null))
+                    .withHeader("Tidewater-Routing", "direct")
+                    .withHeader("Tidewater-Node", address);
+        }
+        return towardsPeers;
     }
 
-    private static Buffer pem(Path file) {
-        return Buffer.buffer(ServerSettings.readText(file));
+    /** Takes up new tokens, certificates and authorities as their files change, until the result is closed. */
+    FileWatch keepCurrent(String address, HttpListener listener, Connections connections) {
+        var watch = new FileWatch();
+        settings.find(Options.TOKENS_FILE)
+                .ifPresent(file -> follow(watch, List.of(file), texts -> {
+                    Tokens next = Tokens.parse(file, texts.getFirst());
+                    tokens = next;
+                    renewTowardsPeers();
+                    connections.keepOnly(next.grants());
+                }));
+        settings.find(Options.TLS_CA)
+                .ifPresent(file -> follow(watch, List.of(file), _ -> {
+                    // Fails if the file holds no certificates.
+                    new HttpTransport(HttpOptions.defaults().withCaFile(file)).close();
+                    renewTowardsPeers();
+                }));
+        if (tls != null) {
+            follow(
+                    watch,
+                    List.of(settings.get(Options.TLS_CERT), settings.get(Options.TLS_KEY)),
+                    texts -> listener.present(pair(texts.getFirst(), texts.getLast()), address));
+        }
+        return watch;
+    }
+
+    private void follow(FileWatch watch, List<Path> files, Consumer<List<String>> apply) {
+        watch.follow(files, files.stream().map(this::textAtStart).toList(), apply);
+    }
+
+    private synchronized void renewTowardsPeers() {
+        towardsPeers = null;
+    }
+
+    private String textAtStart(Path file) {
+        return textsAtStart.computeIfAbsent(file, ServerSettings::readText);
+    }
+
+    private static PemKeyCertOptions pair(String certificates, String key) {
+        return new PemKeyCertOptions().setCertValue(Buffer.buffer(certificates)).setKeyValue(Buffer.buffer(key));
     }
 }

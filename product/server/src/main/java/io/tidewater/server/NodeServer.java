@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.connection.Sessions;
@@ -60,6 +61,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,11 +151,11 @@ public final class NodeServer implements AutoCloseable {
                 exposure.socket(), exposure.tls(), threads.eventLoops(), connections, CatalogApi.DIALECT));
         address = exposure.address(listener.port());
         listener.requireCertifiedFor(address);
+        own(exposure.keepCurrent(address, listener, connections));
+        Supplier<HttpOptions> towardsPeers = () -> exposure.towardsPeers(address);
         directory = directoryOf(settings, address);
         var cache = own(openCache(settings, directory));
-        var peers = new PeerLinks(
-                own(new HttpTransport(exposure.towardsPeers(address))),
-                own(new HttpTransport(exposure.towardsPeers(address))));
+        var peers = new PeerLinks(own(new HttpTransport(towardsPeers)), own(new HttpTransport(towardsPeers)));
         var store = new RetryingStore(storage.bucket(), storeThread);
         var lake = new IcebergLake(
                 store,
@@ -195,10 +197,7 @@ public final class NodeServer implements AutoCloseable {
                         gateway::serviceFor,
                         port,
                         loop -> node.relaying()
-                                .on(
-                                        loop,
-                                        HttpTransport.lanesOn(
-                                                loop, listener.channels(), exposure.towardsPeers(address))))
+                                .on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)))
                 .endpoint());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(

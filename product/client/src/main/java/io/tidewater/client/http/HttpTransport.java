@@ -24,6 +24,7 @@ import io.tidewater.client.routing.Lanes;
 import io.tidewater.client.routing.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Carries calls over one WebSocket to each node. An instance has connections of its own but shares its thread with others, so a
@@ -38,18 +39,36 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     private final LoopScheduler scheduler;
 
-    private final HttpHeaders headers = new DefaultHttpHeaders();
+    private final Supplier<HttpOptions> latest;
     private final Sockets sockets;
     private final Links links;
     private final Requests requests;
+    private HttpOptions options;
+    private HttpHeaders headers;
 
     public HttpTransport(HttpOptions options) {
-        this(options, LoopScheduler.shared(), NioSocketChannel::new);
+        this(() -> options);
     }
 
-    private HttpTransport(HttpOptions options, LoopScheduler scheduler, ChannelFactory<? extends Channel> channels) {
-        this.scheduler = scheduler;
+    /** Asks for the options before each new connection. When it gets another object, it reads the CA file again. */
+    public HttpTransport(Supplier<HttpOptions> latest) {
+        this(latest, LoopScheduler.shared(), NioSocketChannel::new);
+    }
 
+    private HttpTransport(
+            Supplier<HttpOptions> latest, LoopScheduler scheduler, ChannelFactory<? extends Channel> channels) {
+        this.scheduler = scheduler;
+        this.latest = latest;
+        options = latest.get();
+        headers = headersOf(options);
+        sockets = new Sockets(scheduler.loop(), channels, options.caFile());
+        links = new Links(
+                (address, receiver) -> new NodeSocket(address, sockets, currentHeaders(), receiver), scheduler);
+        requests = new Requests(sockets);
+    }
+
+    private static HttpHeaders headersOf(HttpOptions options) {
+        var headers = new DefaultHttpHeaders();
         options.headers().forEach(headers::set);
         String token = options.token();
         if (token != null) {
@@ -58,13 +77,29 @@ public final class HttpTransport implements Transport, AutoCloseable {
             }
             headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
         }
-        sockets = new Sockets(scheduler.loop(), channels, options.caFile());
-        links = new Links((address, receiver) -> new NodeSocket(address, sockets, headers, receiver), scheduler);
-        requests = new Requests(sockets);
+        return headers;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Equal options may name a file whose contents have changed.
+    private synchronized HttpHeaders currentHeaders() {
+        HttpOptions now = latest.get();
+        if (now != options) {
+            headers = headersOf(now);
+            try {
+                if (now.caFile() != null) {
+                    sockets.secureWith(new Tls(now.caFile()));
+                }
+                options = now;
+            } catch (TidewaterException unreadable) {
+                // The file is being written again. The next connection tries it, and this one trusts what the last did.
+            }
+        }
+        return headers;
     }
 
     /** Connections that run on a node's own socket thread, and end with it. {@code channels} must suit that thread. */
-    public static Lanes lanesOn(LoopScheduler loop, ChannelFactory<? extends Channel> channels, HttpOptions options) {
+    public static Lanes lanesOn(
+            LoopScheduler loop, ChannelFactory<? extends Channel> channels, Supplier<HttpOptions> options) {
         return new HttpTransport(options, loop, channels).links;
     }
 
@@ -115,7 +150,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
             var request = new DefaultFullHttpRequest(
                     HttpVersion.HTTP_1_1, HttpMethod.POST, endpoint.basePath() + path, Unpooled.wrappedBuffer(bytes));
             request.headers()
-                    .set(headers)
+                    .set(currentHeaders())
                     .set(HttpHeaderNames.HOST, endpoint.authority())
                     .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);

@@ -36,7 +36,7 @@ final class Sockets {
     private final ChannelFactory<? extends Channel> channels;
     private final @Nullable Path caFile;
     private final Set<Channel> open = new HashSet<>();
-    private @Nullable Tls tls;
+    private volatile @Nullable Tls tls;
     private boolean closed;
 
     Sockets(EventLoop loop, ChannelFactory<? extends Channel> channels, @Nullable Path caFile) {

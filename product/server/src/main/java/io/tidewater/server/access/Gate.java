@@ -37,7 +37,7 @@ public interface Gate {
     }
 
     /** Admits the bearers of these tokens. A browser never attaches one by itself, so pages need no special care. */
-    static Gate of(Tokens tokens) {
+    static Gate of(Supplier<Tokens> tokens) {
         String scheme = "Bearer ";
         return request -> {
             String header = request.getHeader(HttpHeaders.AUTHORIZATION);
@@ -45,7 +45,8 @@ public interface Gate {
                 throw new TidewaterException(
                         ErrorCode.UNAUTHENTICATED, "this node needs a token: send Authorization: Bearer TOKEN");
             }
-            return tokens.grantOf(header.substring(scheme.length()).strip())
+            return tokens.get()
+                    .grantOf(header.substring(scheme.length()).strip())
                     .orElseThrow(() ->
                             new TidewaterException(ErrorCode.UNAUTHENTICATED, "this node does not know the token"));
         };

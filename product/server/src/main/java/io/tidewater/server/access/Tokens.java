@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,13 @@ public final class Tokens {
     private Tokens() {}
 
     public static Tokens read(Path file) {
+        return parse(file, ServerSettings.readText(file));
+    }
+
+    /** Reads text that came from {@code file}, which messages name. */
+    public static Tokens parse(Path file, String text) {
         var tokens = new Tokens();
-        List<String> lines = ServerSettings.readText(file).lines().toList();
+        List<String> lines = text.lines().toList();
         for (int i = 0; i < lines.size(); i++) {
             String line = lines.get(i).strip();
             if (!line.isEmpty() && !line.startsWith("#")) {
@@ -48,6 +54,10 @@ public final class Tokens {
     /** What this node shows its peers: the first node token. It accepts all of them, so that one can be replaced. */
     public @Nullable String nodeToken() {
         return nodeToken;
+    }
+
+    public Set<Grant> grants() {
+        return Set.copyOf(grants.values());
     }
 
     Optional<Grant> grantOf(String token) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.tidewater.protocol.routing.Ration;
+import io.tidewater.server.access.Grant;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -15,12 +16,16 @@ import io.vertx.core.net.impl.ConnectionBase;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Keeps connections below a limit, because a node out of descriptors also loses its store, its cache and its peers. At
@@ -53,6 +58,13 @@ public final class Connections {
 
     private final LongAdder shed = new LongAdder();
 
+    /** A WebSocket shows its token only once, so its rights are remembered here. */
+    private final Map<Channel, Admitted> admitted = new ConcurrentHashMap<>();
+
+    private volatile Predicate<Grant> stands = _ -> true;
+
+    private record Admitted(Grant grant, Upgraded socket) {}
+
     public Connections(int limit) {
         this(limit, BETWEEN_TURNS);
     }
@@ -81,6 +93,18 @@ public final class Connections {
     /** How many have been closed for lack of room. */
     public long shed() {
         return shed.sum();
+    }
+
+    /** Closes the WebSockets whose tokens have gone, or now have other rights. Their clients dial again, and are judged afresh. */
+    public void keepOnly(Set<Grant> grants) {
+        stands = grants::contains;
+        admitted.forEach(this::closeIfRevoked);
+    }
+
+    private void closeIfRevoked(Channel channel, Admitted one) {
+        if (!stands.test(one.grant())) {
+            channel.eventLoop().execute(one.socket()::close);
+        }
     }
 
     /** The handler for the listening socket. It counts connections as they are accepted, before any loop sees them. */
@@ -138,11 +162,17 @@ public final class Connections {
             }
         }
 
-        void upgraded(HttpConnection connection, Channel channel, Upgraded socket) {
+        void upgraded(HttpConnection connection, Channel channel, Upgraded socket, Grant grant) {
+            var one = new Admitted(grant, socket);
+            admitted.put(channel, one);
+            closeIfRevoked(channel, one);
             candidates.replace(
                     connection,
                     new Candidate(socket::isIdle, () -> socket.quietFor().compareTo(AT_WORK) < 0, socket::close));
-            channel.closeFuture().addListener(_ -> candidates.remove(connection));
+            channel.closeFuture().addListener(_ -> {
+                candidates.remove(connection);
+                admitted.remove(channel);
+            });
         }
 
         private void shedOneFor(HttpConnection newcomer) {

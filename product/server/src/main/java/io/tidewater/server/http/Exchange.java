@@ -148,7 +148,7 @@ public final class Exchange implements Requester {
             } else {
                 pipeline.addAfter(tls.name(), null, handler);
             }
-            connections.upgraded(connection, pipeline.channel(), handler);
+            connections.upgraded(connection, pipeline.channel(), handler, grant);
         });
     }
 

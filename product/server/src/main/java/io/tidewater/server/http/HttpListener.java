@@ -20,6 +20,7 @@ import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 import org.jspecify.annotations.Nullable;
 
 /** The node's one port and the event loops behind it. */
@@ -122,13 +124,31 @@ public final class HttpListener implements AutoCloseable {
 
     /** Refuses a certificate with which nobody could reach this port at that URL. */
     public void requireCertifiedFor(String url) {
+        if (encryption != null) {
+            requireCertified(encryption.certificate(), url);
+        }
+    }
+
+    /** Shows another certificate to new connections, if it passes the checks that the first did. */
+    public void present(KeyCertOptions tls, String url) {
+        try {
+            Objects.requireNonNull(encryption)
+                    .present(
+                            (X509KeyManager) tls.getKeyManagerFactory(vertx).getKeyManagers()[0],
+                            certificate -> requireCertified(certificate, url));
+        } catch (Exception e) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static void requireCertified(X509Certificate certificate, String url) {
         URI address = URI.create(url);
-        if (encryption == null || !"https".equals(address.getScheme())) {
+        if (!"https".equals(address.getScheme())) {
             return;
         }
         try {
             // A certificate has neither an IPv6 address's brackets nor an absolute name's last dot.
-            encryption.requireNamed(address.getHost().replaceAll("[\\[\\]]|\\.$", ""));
+            new DefaultHostnameVerifier().verify(address.getHost().replaceAll("[\\[\\]]|\\.$", ""), certificate);
         } catch (SSLException e) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,

@@ -37,11 +37,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
-import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -54,26 +55,26 @@ final class PortTls implements AutoCloseable {
     private static final int RECORD_HEADER_BYTES = 5;
     private static final int HANDSHAKE_RECORD = 22;
 
-    private final X509Certificate certificate;
-    private final CompletableFuture<SslContext> current;
-    private final SslContext older;
     private final ExecutorService signers;
     private final HandshakeQueue queue;
+
+    /** Keeps an identity from being released before a new engine has taken its own hold on it. */
+    private final StampedLock identityInUse = new StampedLock();
+
+    private volatile Identity identity;
+
+    /** A certificate, and its contexts for TLS 1.3 and 1.2. */
+    private record Identity(X509Certificate certificate, CompletableFuture<SslContext> current, SslContext older) {
+        void release() {
+            current.thenAccept(ReferenceCountUtil::release);
+            ReferenceCountUtil.release(older);
+        }
+    }
 
     /** A handshake that is under way, and what to send for it. */
     private record Begun(SslHandler handler, byte[] answer) {}
 
     PortTls(X509KeyManager keys, int threads) throws SSLException {
-        String alias = Stream.of("RSA", "EC")
-                .map(kind -> keys.chooseServerAlias(kind, null, null))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
-        PrivateKey key = keys.getPrivateKey(alias);
-        X509Certificate[] chain = keys.getCertificateChain(alias);
-        certificate = chain[0];
-        requirePair(key, certificate);
-        older = build(SslContextBuilder.forServer(key, chain), "TLSv1.2");
         // Below appends, so that new connections cannot make the old ones so late that their clients dial too.
         ThreadFactory named = Thread.ofPlatform().name("handshake-", 0).daemon().factory();
         signers = Executors.newFixedThreadPool(
@@ -82,8 +83,7 @@ final class PortTls implements AutoCloseable {
                     Priority.BELOW_APPENDS.applyToThisThread();
                     task.run();
                 }));
-        // The signer's library takes a while to load, in which the node can join its cluster.
-        current = CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers);
+        identity = identityOf(keys);
         queue = new HandshakeQueue(signers, System::nanoTime);
     }
 
@@ -92,7 +92,7 @@ final class PortTls implements AutoCloseable {
      * again and again, and its first try uses up the ticket that spares this node a signature.
      */
     void open() {
-        Futures.await(current);
+        Futures.await(identity.current());
         queue.open();
     }
 
@@ -101,9 +101,38 @@ final class PortTls implements AutoCloseable {
         return signers;
     }
 
-    /** Fails as every client's and peer's handshake would. */
-    void requireNamed(String host) throws SSLException {
-        new DefaultHostnameVerifier().verify(host, certificate);
+    X509Certificate certificate() {
+        return identity.certificate();
+    }
+
+    /** Answers later handshakes with these keys, unless {@code check} throws. */
+    void present(X509KeyManager keys, Consumer<X509Certificate> check) throws SSLException {
+        Identity next = identityOf(keys);
+        Identity unused = next;
+        try {
+            check.accept(next.certificate());
+            Futures.await(next.current());
+            long stamp = identityInUse.writeLock();
+            unused = identity;
+            identity = next;
+            identityInUse.unlockWrite(stamp);
+        } finally {
+            unused.release();
+        }
+    }
+
+    private Identity identityOf(X509KeyManager keys) throws SSLException {
+        String alias = Stream.of("RSA", "EC")
+                .map(kind -> keys.chooseServerAlias(kind, null, null))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
+        PrivateKey key = keys.getPrivateKey(alias);
+        X509Certificate[] chain = keys.getCertificateChain(alias);
+        requirePair(key, chain[0]);
+        SslContext older = build(SslContextBuilder.forServer(key, chain), "TLSv1.2");
+        // The signer's library takes a while to load, in which the node can join its cluster.
+        return new Identity(chain[0], CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers), older);
     }
 
     /** The first handler of an accepted connection. */
@@ -114,8 +143,7 @@ final class PortTls implements AutoCloseable {
     @Override
     public void close() {
         signers.shutdownNow();
-        current.thenAccept(ReferenceCountUtil::release);
-        ReferenceCountUtil.release(older);
+        identity.release();
     }
 
     /** With another key the port would open, and every handshake would fail. */
@@ -168,7 +196,16 @@ final class PortTls implements AutoCloseable {
     }
 
     private @Nullable Begun begin(byte[] hello, ByteBufAllocator allocator) {
-        for (SslContext context : List.of(current.join(), older)) {
+        long stamp = identityInUse.readLock();
+        try {
+            return begin(identity, hello, allocator);
+        } finally {
+            identityInUse.unlockRead(stamp);
+        }
+    }
+
+    private static @Nullable Begun begin(Identity identity, byte[] hello, ByteBufAllocator allocator) {
+        for (SslContext context : List.of(identity.current().join(), identity.older())) {
             SslHandler handler = context.newHandler(allocator);
             try {
                 return new Begun(handler, answer(handler.engine(), ByteBuffer.wrap(hello)));

@@ -1,0 +1,52 @@
+package io.tidewater.client;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.FileSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+
+/** The settings that the environment gives, under the same names as for Python and the command line. An empty one is not set. */
+final class Variables {
+    static final Variables OF_PROCESS = new Variables(System.getenv());
+
+    private final Map<String, String> values;
+
+    private Variables(Map<String, String> values) {
+        this.values = values;
+    }
+
+    String url() {
+        return find("TIDEWATER_URL").orElse("http://127.0.0.1:7400");
+    }
+
+    Optional<String> token() {
+        return find("TIDEWATER_TOKEN_FILE")
+                .map(Variables::readToken)
+                .or(() -> find("TIDEWATER_TOKEN"))
+                .map(String::strip);
+    }
+
+    Optional<Path> caFile() {
+        return find("TIDEWATER_CA_FILE").map(Path::of);
+    }
+
+    FileSource files() {
+        return find("TIDEWATER_FILES").map(FileSource::parse).orElse(FileSource.STORE);
+    }
+
+    private Optional<String> find(String name) {
+        return Optional.ofNullable(values.get(name)).filter(value -> !value.isBlank());
+    }
+
+    private static String readToken(String file) {
+        try {
+            return Files.readString(Path.of(file));
+        } catch (IOException e) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot read TIDEWATER_TOKEN_FILE: " + e, e);
+        }
+    }
+}
