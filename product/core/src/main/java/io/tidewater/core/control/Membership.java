@@ -67,6 +67,7 @@ public final class Membership {
     private long slownessNanos;
 
     private long lastTickNanos;
+    private long sampledNanos;
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
 
@@ -106,6 +107,7 @@ public final class Membership {
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
+                    sampledNanos = lastTickNanos;
                     joined = true;
                     return restarts;
                 });
@@ -268,7 +270,10 @@ public final class Membership {
                 peer.nextPingNanos = lastTickNanos;
                 peer.reachedNanos = isSuspect(peer) ? peer.reachedNanos : lastTickNanos;
             }
-            peer.waits = watched == peer.watched ? peer.waits : new Waits();
+            // One whose pauses pass for deaths keeps its record, or it would never be found slow.
+            if (peer.watched && !watched && !peer.dead) {
+                peer.waits = new Waits();
+            }
             peer.watching &= watched;
             peer.watched = watched;
         }
@@ -336,6 +341,9 @@ public final class Membership {
      */
     public List<NodeReport.PeerWait> sampleWaits() {
         long now = loop.nanoTime();
+        long tick = timing.tick().toNanos();
+        long ticks = Math.min(now - sampledNanos, timing.failureTimeout().toNanos()) / tick;
+        sampledNanos = now - (now - sampledNanos) % tick;
         var figures = new ArrayList<NodeReport.PeerWait>();
         for (Peer peer : peers.values()) {
             boolean lags = peer.status != null && peer.status.lagging();
@@ -345,8 +353,7 @@ public final class Membership {
                 peer.waits = new Waits();
             } else if (peer.watched && peer.wasMet()) {
                 if (peer.silenceAt(now) < timing.storeTimeout().toNanos()) {
-                    long ping = Math.max(peer.answerNanos, peer.pinging ? now - peer.pingedNanos : 0);
-                    peer.waits.sample(Math.max(ping, isRelaying(peer) ? peer.relayNanos : 0));
+                    peer.waits.sample(Math.max(peer.waitAt(now), isRelaying(peer) ? peer.relayNanos : 0), ticks);
                 }
                 if (peer.waits.highMillis() > timing.prompt().toMillis()) {
                     figures.add(new NodeReport.PeerWait(peer.address, peer.waits.lowMillis(), peer.waits.highMillis()));
@@ -634,7 +641,7 @@ public final class Membership {
                     peer.calledNanos = loop.nanoTime();
                 }
                 peer.everReached = true;
-                peer.answerNanos = loop.nanoTime() - peer.pingedNanos;
+                peer.answered(loop.nanoTime(), timing.suspicion().toNanos());
                 peer.watching = peer.watched;
                 peer.reachedNanos = loop.nanoTime();
                 heard(pong.status());

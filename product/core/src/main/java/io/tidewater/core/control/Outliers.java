@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -25,6 +26,9 @@ final class Outliers {
     /** Less than this share of its capacity explains no wait. */
     private static final double SLIGHT_USE = 0.01;
 
+    /** Loads within this ratio are alike, so a node that is slow under one that others bear is at fault. */
+    private static final double LIKE_USE = 1.1;
+
     private static final double MOST_SHARES = 1.4;
 
     private record Wait(long low, long high) {}
@@ -38,6 +42,7 @@ final class Outliers {
     private final Map<Integer, Long> usualWrites;
     private final Wait usualAnswer;
     private final double usualUse;
+    private final double usualLastingUse;
     private final double usualShare;
 
     Outliers(Survey survey, Timing timing) {
@@ -66,6 +71,7 @@ final class Outliers {
                 middle(working.stream().map(node -> answersOf(node).low()), 0L),
                 middle(working.stream().map(node -> answersOf(node).high()), 0L));
         usualUse = middle(working.stream().map(Outliers::useOf), 0.0);
+        usualLastingUse = middle(working.stream().map(Outliers::lastingUseOf), 0.0);
         usualShare = middle(working.stream().map(Outliers::shareOf), 0.0);
         usualWrites = working.stream()
                 .flatMap(Outliers::writesOf)
@@ -86,15 +92,17 @@ final class Outliers {
     /**
      * The nodes that should have no shards. They are about a third at most, so the rest carry one and a half shares.
      *
-     * @param recovering most nodes were lately behind. The last to catch up would look like outliers, and their backlogs sink others
+     * @param catchingUp have been late ever since most were. They look like outliers, but their backlogs would sink others
      */
-    List<ClusterMap.Member> aside(boolean recovering) {
-        boolean mostAreSlow = recovering || areMost(node -> isBehind(node) || node.lagging());
+    List<ClusterMap.Member> aside(Set<String> catchingUp) {
+        boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
         Stream<ClusterMap.Member> judged = Stream.concat(
                         able.stream().filter(node -> map.setsAside(node) && !hasMended(node, needed)),
-                        able.stream().filter(node -> !map.setsAside(node) && !mostAreSlow && isOutlier(node)))
+                        able.stream()
+                                .filter(node -> !mostAreSlow && !catchingUp.contains(node.address()))
+                                .filter(node -> !map.setsAside(node) && isOutlier(node)))
                 .limit(Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3)))
                 .map(ClusterMap.Member::of);
         // A slow node that falls silent or loses the store for a moment has not mended.
@@ -116,16 +124,31 @@ final class Outliers {
                         .collect(Collectors.joining());
     }
 
-    /** Whether work queues there, whatever the cause. */
+    /** Whether work queues there, whatever the cause, or is about to. */
     boolean isFull(NodeStatus node) {
         long limit = timing.suspicion().toMillis();
-        return answersOf(node).high() > limit || inMostLogs(node, wait -> wait.highMillis() > limit);
+        return useOf(node) > 1 || answersOf(node).high() > limit || inMostLogs(node, wait -> wait.highMillis() > limit);
     }
 
-    /** The same, if it has gone on for most of the last seconds. */
+    /** Whether work has queued there for most of the last seconds. */
     boolean isBehind(NodeStatus node) {
         long limit = timing.suspicion().toMillis();
         return answersOf(node).low() > limit || inMostLogs(node, wait -> wait.lowMillis() > limit);
+    }
+
+    /** Whether its waits are harmless, however short those of the others. */
+    boolean keepsUp(NodeStatus node) {
+        return !standsOut(answersOf(node).low(), harmlessAnswer(), 0)
+                && !inMostLogs(node, wait -> standsOut(wait.lowMillis(), harmlessWrite(), 0));
+    }
+
+    /** Of two nodes, the other would carry double, on its own word. */
+    private Duration harmlessAnswer() {
+        return able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
+    }
+
+    private Duration harmlessWrite() {
+        return timing.suspicion().dividedBy(2);
     }
 
     boolean areMost(Predicate<NodeStatus> test) {
@@ -136,12 +159,11 @@ final class Outliers {
     private boolean isOutlier(NodeStatus node) {
         boolean busier =
                 useOf(node) > Math.max(SLIGHT_USE, TIMES_SLOWER * usualUse) || shareOf(node) > MOST_SHARES * usualShare;
-        // Of two nodes, the other would carry double, on its own word.
-        Duration harmless = able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
         boolean answersLate =
-                !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmless, usualAnswer.high());
+                !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmlessAnswer(), usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
-        return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
+        boolean overworked = useOf(node) > Placement.FREE_LOAD && lastingUseOf(node) > LIKE_USE * usualLastingUse;
+        return (answersLate || writesLate) && !overworked;
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
@@ -160,7 +182,7 @@ final class Outliers {
     /** It is compared with others' waits for the same bucket, since a slow bucket is no reason to move a shard. */
     private boolean standsOut(NodeReport.BucketWait wait) {
         return standsOut(
-                wait.lowMillis(), timing.suspicion().dividedBy(2), usualWrites.getOrDefault(wait.bucket(), 0L));
+                wait.lowMillis(), harmlessWrite(), usualWrites.getOrDefault(wait.bucket(), 0L));
     }
 
     private static boolean standsOut(long millis, Duration harmless, long usualMillis) {
@@ -194,10 +216,12 @@ final class Outliers {
 
     /** In a flood some node is the first to be late, and the others have no more room than it has. */
     private static boolean isSurging(NodeStatus node) {
-        double lasting = node.shards().stream()
-                .mapToDouble(shard -> (double) shard.load())
-                .sum();
-        return useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
+        return useOf(node) > Math.max(SLIGHT_USE, 2 * lastingUseOf(node));
+    }
+
+    /** The load of the last few seconds is too noisy to rank nodes by. */
+    private static double lastingUseOf(NodeStatus node) {
+        return node.shards().stream().mapToDouble(shard -> (double) shard.load()).sum() / Placement.capacityOf(node);
     }
 
     /** Its part of the hash space for its size, in units that serve only to compare nodes. */

@@ -50,8 +50,11 @@ final class Peer {
     /** Ticks, not time, so that a pause of this node does not count against the peer. */
     int ticksUnanswered;
 
-    /** How long its last answer took, and its answers of late. */
+    /** How long its last answer took. */
     long answerNanos;
+
+    private long slowAnswerNanos;
+    private long slowAnswerStandsUntilNanos;
 
     /** How much longer than a sound node would it has taken over the calls last passed on to it, and when that was. */
     long relayNanos;
@@ -76,6 +79,22 @@ final class Peer {
         this.pingedNanos = now;
         this.nextPingNanos = now;
         this.nextReadNanos = now;
+        this.slowAnswerStandsUntilNanos = now;
+    }
+
+    /** A node that stutters is quick between its pauses, so an answer stands for as long as it took, up to {@code mostNanos}. */
+    void answered(long now, long mostNanos) {
+        answerNanos = now - pingedNanos;
+        if (answerNanos >= slowAnswerNanos || now - slowAnswerStandsUntilNanos >= 0) {
+            slowAnswerNanos = answerNanos;
+            slowAnswerStandsUntilNanos = now + Math.min(answerNanos, mostNanos);
+        }
+    }
+
+    /** How long it is taking over pings. */
+    long waitAt(long now) {
+        long answer = now - slowAnswerStandsUntilNanos < 0 ? slowAnswerNanos : answerNanos;
+        return Math.max(answer, pinging ? now - pingedNanos : 0);
     }
 
     /** Whether pings have ever gone both ways. */
@@ -103,6 +122,9 @@ final class Peer {
 
     void note(NodeStatus heard) {
         see(heard);
+        if (status != null && !status.run().equals(heard.run())) {
+            waits = new Waits();
+        }
         status = heard;
     }
 

@@ -116,7 +116,7 @@ public final class StoreWaits {
                 Outliers.middle(logs.stream(), Duration.ZERO).toNanos(), probe == null ? 0 : probe.waitNanos());
         // A probe is given up and a log write is not, so in a bucket that is down for all, a node with a log would
         // stand out.
-        recent.sample(Math.min(wait, 2 * timing.failureTimeout().toNanos()));
+        recent.sample(Math.min(wait, 2 * timing.failureTimeout().toNanos()), 1);
         return new NodeReport.BucketWait(bucket, logs.size(), recent.lowMillis(), recent.highMillis());
     }
 

@@ -13,11 +13,16 @@ final class Waits {
     private long low;
     private long high;
 
-    void sample(long nanos) {
+    /** @param ticks how many the sample stands for. A node that is slow itself misses some, and must not judge later for that */
+    void sample(long nanos, long ticks) {
         long value = nanos / 1_000_000;
-        next = (next + 1) % TICKS;
-        if (millis[next] != value) {
+        boolean changed = false;
+        for (long tick = 0; tick < ticks; tick++) {
+            next = (next + 1) % TICKS;
+            changed |= millis[next] != value;
             millis[next] = value;
+        }
+        if (changed) {
             long[] sorted = millis.clone();
             Arrays.sort(sorted);
             low = sorted[TICKS / 4 - 1];

@@ -345,7 +345,7 @@ final class NodeController implements Claims.Listener {
     }
 
     private Placement placementOf(Survey some) {
-        return new Placement(some, map, node.settings(), directory.isAtRest(), placer.isRecovering());
+        return new Placement(some, map, node.settings(), directory.isAtRest(), placer.catchingUp());
     }
 
     private void resurvey() {

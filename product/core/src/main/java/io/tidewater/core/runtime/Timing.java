@@ -19,7 +19,7 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(2L + rank);
     }
 
-    /** How long nodes get to work off their backlogs after trouble that most of them shared. */
+    /** The longest that nodes get to work off their backlogs after trouble that most of them shared. */
     public Duration catchingUp() {
         return failureTimeout.multipliedBy(50);
     }

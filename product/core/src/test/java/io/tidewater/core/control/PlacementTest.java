@@ -45,7 +45,7 @@ class PlacementTest {
     private final Map<String, Long> epochs = new HashMap<>();
     private final ShardMap known = new ShardMap(ROOTS);
     private int surge = 1;
-    private boolean recovering;
+    private final Set<String> catchingUp = new HashSet<>();
     private ClusterMap map = ClusterMap.empty(0);
 
     PlacementTest() {
@@ -270,7 +270,7 @@ class PlacementTest {
     @Test
     void norIsTheLastToCatchUpAfterwards() {
         growTo(5);
-        recovering = true;
+        catchingUp.add("n3");
         answerIn(3_000, "n3");
 
         assertThat(settle(false)).isZero();
@@ -353,7 +353,7 @@ class PlacementTest {
         settle(false);
 
         var without = new Survey(map, statuses().subList(0, 2), List.of("n2"));
-        map = new Placement(without, known, Settings.defaults(), false, false)
+        map = new Placement(without, known, Settings.defaults(), false, Set.of())
                 .toMap(statuses().getFirst());
 
         assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n2");
@@ -398,7 +398,7 @@ class PlacementTest {
     }
 
     private Placement placement(boolean atRest) {
-        return new Placement(survey(), known, Settings.defaults(), atRest, recovering);
+        return new Placement(survey(), known, Settings.defaults(), atRest, catchingUp);
     }
 
     private List<String> destinations() {
@@ -416,7 +416,7 @@ class PlacementTest {
         int changes = 0;
         for (int round = 0; round < 1_000; round++) {
             Survey before = survey();
-            map = new Placement(before, known, Settings.defaults(), atRest, recovering)
+            map = new Placement(before, known, Settings.defaults(), atRest, catchingUp)
                     .toMap(before.live().getFirst());
             if (map.saysTheSameAs(before.map()) && map.shards().stream().allMatch(place -> place.movesFrom() == 0)) {
                 return changes;

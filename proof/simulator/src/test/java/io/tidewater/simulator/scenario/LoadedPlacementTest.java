@@ -66,7 +66,7 @@ class LoadedPlacementTest {
     }
 
     static LongStream seeds() {
-        return LongStream.iterate(Long.getLong("seed", 1), seed -> seed + 1).limit(Long.getLong("seeds", 2));
+        return LongStream.iterate(Long.getLong("seed", 1), seed -> seed + 1).limit(Long.getLong("seeds", 3));
     }
 
     private static double weightOf(int table) {
@@ -100,6 +100,15 @@ class LoadedPlacementTest {
         Machine slow = story.cluster.machines().getLast();
         trueCapacities.put(slow, CAPACITY / 20);
         offer(0.3, 30);
+        assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
+    }
+
+    @Test
+    void soIsOneInABusyCluster() {
+        offer(0.7, 45);
+        Machine slow = Collections.min(loads.keySet(), Comparator.comparing(loads::get));
+        trueCapacities.put(slow, CAPACITY / 20);
+        offer(0.7, 12);
         assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
     }
 

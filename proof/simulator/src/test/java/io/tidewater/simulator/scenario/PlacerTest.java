@@ -17,6 +17,7 @@ import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,17 +110,58 @@ class PlacerTest {
     @Test
     void aSlowPlacerThatCannotWriteTheMapIsSetAsideByItsNeighbour() {
         Machine slow = placer();
-        List<Client.Writer> writers =
-                IntStream.range(0, 100).mapToObj(i -> story.open("job-" + i)).toList();
+        List<Client.Writer> writers = openWriters();
         story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class).or(PlacerTest::concernsTheMap)));
 
-        var written =
-                Futures.all(writers.stream().map(writer -> writer.append(1)).toList());
+        var written = appendTo(writers);
         story.pass(6);
 
         assertThat(shardsOf(slow)).isZero();
         assertThat(written).isCompleted();
         assertThat(statusAt(placer()).aside()).containsExactly(slow.address());
+    }
+
+    @Test
+    void aLinkThatFailsSoonAfterEveryNodeWasBehindIsRelievedAsSoonAsEver() {
+        List<Client.Writer> writers = openWriters();
+        var shared = story.hold(story.logging(LogRecord.Append.class));
+        appendTo(writers);
+        story.pass(20);
+        shared.lift();
+        story.pass(6);
+
+        Machine slow = story.owner();
+        story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class)));
+        var written = appendTo(writers);
+        story.pass(5);
+
+        assertThat(shardsOf(slow)).isZero();
+        assertThat(written).isCompleted();
+    }
+
+    @Test
+    void theLastNodeToCatchUpIsSparedOnlyInProportionToTheTroubleThatAllShared() {
+        List<Client.Writer> writers = openWriters();
+        Machine slow = story.owner();
+        story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class)));
+        var others = story.hold(sentBy(slow).negate().and(story.logging(LogRecord.Append.class)));
+        var written = appendTo(writers);
+        story.pass(8);
+        others.lift();
+
+        story.pass(8);
+        assertThat(shardsOf(slow)).isEqualTo(SHARDS / 3);
+        story.pass(8);
+        assertThat(shardsOf(slow)).isZero();
+        assertThat(written).isCompleted();
+    }
+
+    private List<Client.Writer> openWriters() {
+        return IntStream.range(0, 100).mapToObj(i -> story.open("job-" + i)).toList();
+    }
+
+    private static CompletableFuture<?> appendTo(List<Client.Writer> writers) {
+        return Futures.all(writers.stream().map(writer -> writer.append(1)).toList());
     }
 
     @Test
