@@ -26,9 +26,6 @@ final class Outliers {
     /** Less than this share of its capacity explains no wait. */
     private static final double SLIGHT_USE = 0.01;
 
-    /** Loads within this ratio are alike, so a node that is slow under one that others bear is at fault. */
-    private static final double LIKE_USE = 1.1;
-
     private static final double MOST_SHARES = 1.4;
 
     private record Wait(long low, long high) {}
@@ -42,7 +39,6 @@ final class Outliers {
     private final Map<Integer, Long> usualWrites;
     private final Wait usualAnswer;
     private final double usualUse;
-    private final double usualLastingUse;
     private final double usualShare;
 
     Outliers(Survey survey, Timing timing) {
@@ -71,7 +67,6 @@ final class Outliers {
                 middle(working.stream().map(node -> answersOf(node).low()), 0L),
                 middle(working.stream().map(node -> answersOf(node).high()), 0L));
         usualUse = middle(working.stream().map(Outliers::useOf), 0.0);
-        usualLastingUse = middle(working.stream().map(Outliers::lastingUseOf), 0.0);
         usualShare = middle(working.stream().map(Outliers::shareOf), 0.0);
         usualWrites = working.stream()
                 .flatMap(Outliers::writesOf)
@@ -136,6 +131,11 @@ final class Outliers {
         return answersOf(node).low() > limit || inMostLogs(node, wait -> wait.lowMillis() > limit);
     }
 
+    /** Whether it has begun to stand out. Two nodes that turn slow together are seldom found in the same tick. */
+    boolean mayBeNext(NodeStatus node) {
+        return standsOut(answersOf(node).high(), harmlessAnswer(), usualAnswer.high());
+    }
+
     /** Whether its waits are harmless, however short those of the others. */
     boolean keepsUp(NodeStatus node) {
         return !standsOut(answersOf(node).low(), harmlessAnswer(), 0)
@@ -162,8 +162,7 @@ final class Outliers {
         boolean answersLate =
                 !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmlessAnswer(), usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
-        boolean overworked = useOf(node) > Placement.FREE_LOAD && lastingUseOf(node) > LIKE_USE * usualLastingUse;
-        return (answersLate || writesLate) && !overworked;
+        return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
@@ -216,12 +215,10 @@ final class Outliers {
 
     /** In a flood some node is the first to be late, and the others have no more room than it has. */
     private static boolean isSurging(NodeStatus node) {
-        return useOf(node) > Math.max(SLIGHT_USE, 2 * lastingUseOf(node));
-    }
-
-    /** The load of the last few seconds is too noisy to rank nodes by. */
-    private static double lastingUseOf(NodeStatus node) {
-        return node.shards().stream().mapToDouble(shard -> (double) shard.load()).sum() / Placement.capacityOf(node);
+        double lasting = node.shards().stream()
+                .mapToDouble(shard -> (double) shard.load())
+                .sum();
+        return useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
     }
 
     /** Its part of the hash space for its size, in units that serve only to compare nodes. */

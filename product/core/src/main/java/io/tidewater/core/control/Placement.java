@@ -187,7 +187,7 @@ public final class Placement {
         List<Survey.Holder> homeless =
                 holders.stream().filter(holder -> !seat(holder)).toList();
         if (!seats.isEmpty()) {
-            evacuate(homeless);
+            evacuate(homeless, outliers);
             if (holders.size() == shards.size() && homeless.isEmpty()) {
                 noteTakeovers();
                 level();
@@ -264,8 +264,8 @@ public final class Placement {
      * A slow node's shards go all at once to their standbys, which have read their logs, unless others have much more room. A node
      * that stops has time to pack, so its shards go where there is most room, and it cannot wait for other moves.
      */
-    private void evacuate(List<Survey.Holder> homeless) {
-        List<Seat> open = seats.values().stream().filter(seat -> seat.open).toList();
+    private void evacuate(List<Survey.Holder> homeless, Outliers outliers) {
+        List<Seat> open = seats.values().stream().filter(seat -> seat.open && !outliers.mayBeNext(seat.node)).toList();
         Collection<Seat> takers =
                 Survey.suffice(open.stream().map(seat -> seat.node).toList(), seats.size(), allLoad)
                         ? open

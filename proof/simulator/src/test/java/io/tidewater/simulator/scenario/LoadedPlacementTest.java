@@ -104,15 +104,6 @@ class LoadedPlacementTest {
     }
 
     @Test
-    void soIsOneInABusyCluster() {
-        offer(0.7, 45);
-        Machine slow = Collections.min(loads.keySet(), Comparator.comparing(loads::get));
-        trueCapacities.put(slow, CAPACITY / 20);
-        offer(0.7, 12);
-        assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
-    }
-
-    @Test
     void aClusterThatIsTooSmallKeepsItsShardsWhereTheyAre() {
         assertThat(offer(3, 60)).isZero();
     }

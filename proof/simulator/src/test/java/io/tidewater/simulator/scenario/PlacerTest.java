@@ -156,6 +156,28 @@ class PlacerTest {
         assertThat(written).isCompleted();
     }
 
+    @Test
+    void aNodeThatIsQuickBetweenItsPausesIsSetAside() {
+        Machine slow = story.owner();
+        slow.crawl(Duration.ofMillis(350), Duration.ofMillis(650));
+        story.pass(5);
+
+        assertThat(shardsOf(slow)).isZero();
+    }
+
+    @Test
+    void aWatcherThatIsSlowItselfDelaysNoVerdict() {
+        Machine second = story.cluster.addMachine();
+        story.pass(10);
+        Machine first = story.peersOf(second).getFirst();
+        first.crawl(Duration.ofMillis(10), Duration.ofMillis(290));
+        story.world.runFor(Duration.ofMillis(150));
+        second.crawl(Duration.ofMillis(10), Duration.ofMillis(290));
+        story.pass(5);
+
+        assertThat(List.of(first, second)).map(this::shardsOf).containsOnly(0L);
+    }
+
     private List<Client.Writer> openWriters() {
         return IntStream.range(0, 100).mapToObj(i -> story.open("job-" + i)).toList();
     }
