@@ -180,8 +180,7 @@ final class Outliers {
 
     /** It is compared with others' waits for the same bucket, since a slow bucket is no reason to move a shard. */
     private boolean standsOut(NodeReport.BucketWait wait) {
-        return standsOut(
-                wait.lowMillis(), harmlessWrite(), usualWrites.getOrDefault(wait.bucket(), 0L));
+        return standsOut(wait.lowMillis(), harmlessWrite(), usualWrites.getOrDefault(wait.bucket(), 0L));
     }
 
     private static boolean standsOut(long millis, Duration harmless, long usualMillis) {

@@ -265,7 +265,9 @@ public final class Placement {
      * that stops has time to pack, so its shards go where there is most room, and it cannot wait for other moves.
      */
     private void evacuate(List<Survey.Holder> homeless, Outliers outliers) {
-        List<Seat> open = seats.values().stream().filter(seat -> seat.open && !outliers.mayBeNext(seat.node)).toList();
+        List<Seat> open = seats.values().stream()
+                .filter(seat -> seat.open && !outliers.mayBeNext(seat.node))
+                .toList();
         Collection<Seat> takers =
                 Survey.suffice(open.stream().map(seat -> seat.node).toList(), seats.size(), allLoad)
                         ? open

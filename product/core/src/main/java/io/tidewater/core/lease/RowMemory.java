@@ -33,6 +33,9 @@ public interface RowMemory {
     /** Counts rows in or out that are on their way to the log, outside it. It counts after {@link #close} too. */
     void countWaiting(long moreBytes);
 
+    /** The same for rows that have credit, and have yet to reach the node. */
+    void countPromised(long moreBytes);
+
     /** Whether rows should be packed now rather than when they are due. */
     boolean isShort();
 

@@ -68,6 +68,7 @@ final class Backlog {
 
     private long memoryBytes;
     private long comingBytes;
+    private long promisedBytes;
     private long unmergedBytes;
     private long floodedUntilNanos;
     private boolean lookDue;
@@ -200,6 +201,12 @@ final class Backlog {
         }
 
         @Override
+        public void countPromised(long moreBytes) {
+            promisedBytes += moreBytes;
+            countWaiting(moreBytes);
+        }
+
+        @Override
         public void close() {
             queued(0);
             stored(0, 0);
@@ -250,7 +257,8 @@ final class Backlog {
             // A few rows fill no socket, and must not wait for a large batch that is stuck on its way.
             double ofATurn = Math.min(1, (double) waitingBytes / Turn.BYTES);
             most += ofATurn * Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / settings.memoryBytes());
-            return !stranded && free >= 0 && free < most * greedOf(table, waitingBytes);
+            double uploading = (double) (comingBytes - promisedBytes) / settings.memoryBytes();
+            return !stranded && free >= 0 && free + (1 - ofATurn) * uploading < most * greedOf(table, waitingBytes);
         }
 
         /** While there is plenty, nobody's share matters, and an append is spared the look-ups. */

@@ -29,7 +29,7 @@ class LongQueueTest {
 
     @AutoClose
     private final Story story =
-            new Story(Story.hasty().mergeBytes(20_000).memoryBytes(240_000).packInterval(Duration.ofSeconds(100)), 1);
+            new Story(Story.hasty().mergeBytes(20_000).memoryBytes(150_000).packInterval(Duration.ofSeconds(100)), 1);
 
     @Test
     void everyJobThatAddsTheSameColumnIsAnswered() {

@@ -350,7 +350,7 @@ public final class Admission {
 
         private void promise(long moreBytes) {
             promisedBytes += moreBytes;
-            memory.countWaiting(moreBytes);
+            memory.countPromised(moreBytes);
         }
 
         void forgetIfIdle() {
