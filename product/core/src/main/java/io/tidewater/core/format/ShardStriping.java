@@ -1,5 +1,6 @@
 package io.tidewater.core.format;
 
+import io.tidewater.store.Buckets;
 import io.tidewater.store.Striping;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +20,11 @@ public record ShardStriping(boolean childrenApart) implements Striping {
     private static final Pattern OF_A_SHARD =
             Pattern.compile("(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.DROPPED)
                     + ")(\\d{1,9})([ab]*)" + Keys.ANY_FOLDER);
+
+    /** A cluster keeps the striping that it began with. */
+    public static boolean beganInFormat1(Buckets buckets) {
+        return !INSTANCE.equals(buckets.striping());
+    }
 
     @Override
     public int stripeOf(String key, int first) {

@@ -7,6 +7,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
@@ -121,8 +122,14 @@ final class DefinitionPropagator {
                 .toList();
     }
 
-    /** A damaged table can still be dropped. Its files outside its folders then stay (rule R12). */
+    /**
+     * Nothing is read unless the cluster began in format 1, so a table whose bucket is down can be dropped. So can a damaged
+     * one, whose files outside its folders then stay (rule R12).
+     */
     private CompletableFuture<List<String>> filesOf(Tablet home) {
+        if (!ShardStriping.beganInFormat1(context.env().store().buckets())) {
+            return Futures.completed(List.of());
+        }
         return context.resume(context.env().lake().keysOf(home.home().base())).exceptionally(failure -> {
             TidewaterException cause = TidewaterException.from(failure);
             if (cause.code() != ErrorCode.CORRUPT) {

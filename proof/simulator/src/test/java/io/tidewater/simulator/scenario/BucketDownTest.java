@@ -107,6 +107,20 @@ class BucketDownTest {
     }
 
     @Test
+    void aTableWhoseFilesAreInTheLostBucketIsDroppedAndMadeAgain() {
+        TableName table = create(0, 1);
+        story.await(writeAndCheckpoint(table));
+        story.cluster.store().cutBucket(1, Cut.EVERYTHING, story.cluster.addresses(), Fate.VANISHES);
+        story.pass(10);
+
+        story.await(story.client.drop(table));
+        story.await(story.client.createTable(table, 1));
+        story.await(writeAndCheckpoint(table));
+
+        assertThat(story.await(story.newClient().scan(table, true))).isEqualTo(1);
+    }
+
+    @Test
     void aHeartbeatSaysWhichBucketsTakeItsCopies() {
         story.cluster.store().cutBucket(1, Cut.EVERYTHING, story.cluster.addresses(), Fate.FAILS);
         story.pass(10);
