@@ -48,7 +48,7 @@ final class S3Bucket implements Bucket {
     /** The bucket's path, encoded and ending with a slash. */
     private final String root;
 
-    private volatile Optional<DatedAnswer> lastListing = Optional.empty();
+    private final StoreClock clock = new StoreClock();
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
@@ -116,8 +116,8 @@ final class S3Bucket implements Bucket {
         };
         return read(host.sendInBulk(prefix, request, NO_BODY), answer -> {
             XmlElement page = answer.expectXml("ListBucketResult");
-            lastListing = Optional.ofNullable(answer.headers().getTimeMillis("date"))
-                    .map(date -> new DatedAnswer(date, askedNanos, System.nanoTime()));
+            Optional.ofNullable(answer.headers().getTimeMillis("date"))
+                    .ifPresent(date -> clock.heard(date, askedNanos, System.nanoTime()));
             String truncated = text(page, "IsTruncated");
             String token = text(page, "NextContinuationToken");
             // A taker that took such a page for the last would miss a newer snapshot (rule R4).
@@ -175,7 +175,7 @@ final class S3Bucket implements Bucket {
 
     @Override
     public Optional<StoreTime> storeTime(String prefix) {
-        return lastListing.map(listing -> listing.at(System.nanoTime()));
+        return clock.at(System.nanoTime());
     }
 
     @Override
