@@ -8,6 +8,7 @@ import io.tidewater.blob.Ports;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.client.routing.Transport;
+import io.tidewater.server.access.Tokens;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -48,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int MEBIBYTES_A_CORE = 4096;
+    private static final List<String> FILE_SETTINGS = List.of("tokens-file", "tls-cert", "tls-key", "tls-ca");
 
     private final ClusterOptions options;
     private final Member blob;
@@ -82,9 +84,15 @@ public final class LocalCluster implements AutoCloseable {
                 credentials.nodeSettings().forEach(node::set);
             }
             options.nodeSettings().forEach(node::set);
+            FILE_SETTINGS.forEach(key -> givenFile(key).ifPresent(file -> node.set(key, file.toString())));
             nodes.add(node);
         }
         spareCpus = cores.spare();
+    }
+
+    /** Absolute, since the nodes run in the cluster's directory. */
+    private Optional<Path> givenFile(String key) {
+        return Optional.ofNullable(options.nodeSettings().get(key)).map(file -> Path.of(file).toAbsolutePath());
     }
 
     /** Returns the blob service's second URL, which only nodes use. */
@@ -143,12 +151,19 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void awaitSettled(List<Member> among) {
-        try (var transport = new HttpTransport(httpOptions())) {
+        try (var transport = new HttpTransport(asANode())) {
             await(
                     "the nodes to share the shards",
                     Stream.concat(Stream.of(blob), among.stream()).toList(),
                     () -> among.stream().allMatch(node -> seesAllSettled(transport, node, among.size())));
         }
+    }
+
+    /** Whatever tokens and authorities the nodes were given, they accept each other's. */
+    private HttpOptions asANode() {
+        HttpOptions own = httpOptions();
+        return own.withToken(givenFile("tokens-file").map(Tokens::read).map(Tokens::nodeToken).orElse(own.token()))
+                .withCaFile(givenFile("tls-ca").orElse(own.caFile()));
     }
 
     public Path dir() {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,18 @@ class LocalClusterTest {
             assertThat(client.count("shop.orders", ScanRequest.all())).isEqualTo(2);
         }
         assertThat(cluster.members()).noneMatch(Member::isAlive);
+    }
+
+    @Test
+    void itGetsReadyWithTheCallersOwnTokensAndCertificates() {
+        var own = new Credentials(dir.resolve("own"));
+        var settings = new HashMap<>(own.nodeSettings());
+        settings.replaceAll((_, file) -> Path.of("").toAbsolutePath().relativize(Path.of(file)).toString());
+        var options = ClusterOptions.in(dir.resolve("a/b/c/d/e/f/g/h")).withNodes(1);
+
+        try (var cluster = new LocalCluster(options.withNodeSettings(settings))) {
+            assertThat(cluster.start().urls()).singleElement().asString().startsWith("https://");
+        }
     }
 
     @Test
