@@ -81,7 +81,8 @@ def routes_cover_every_position(facts: Facts) -> Cases:
 
 def everything_finishes(facts: Facts) -> Cases:
     for event in facts.of("task"):
-        yield None if event.request["finished"] else f"{event.request['name']} had not finished at {event.done:.0f} s"
+        task = event.request
+        yield None if task["finished"] else f"{task['name']} had not finished at {event.done:.0f} s: {task.get('at')}"
     for event in facts.of("crash"):
         trace = event.request["trace"]
         yield f"a client gave up at {event.done:.3f}: {trace.splitlines()[-1]}\n{trace}"

@@ -1,7 +1,9 @@
 """The threads of a load, each of which must finish."""
 
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable
 
 from history_check.load.client import Client
@@ -30,6 +32,13 @@ class Actors:
         while self._running:
             thread, name = self._running.popitem()
             thread.join(max(0, deadline - time.monotonic()))
-            self._client.recorder.note("task", name=name, finished=not thread.is_alive())
-            finished &= not thread.is_alive()
+            stuck = thread.is_alive()
+            self._client.recorder.note("task", name=name, finished=not stuck, at=_whereabouts(thread) if stuck else [])
+            finished &= not stuck
         return finished
+
+
+def _whereabouts(thread: threading.Thread) -> list[str]:
+    frame = sys._current_frames().get(thread.ident or 0)
+    steps = traceback.extract_stack(frame) if frame else []
+    return [f"{step.name}:{step.lineno}" for step in steps if "history_check" in step.filename]
