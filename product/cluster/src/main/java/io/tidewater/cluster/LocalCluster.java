@@ -92,7 +92,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Absolute, since the nodes run in the cluster's directory. */
     private Optional<Path> givenFile(String key) {
-        return Optional.ofNullable(options.nodeSettings().get(key)).map(file -> Path.of(file).toAbsolutePath());
+        return Optional.ofNullable(options.nodeSettings().get(key))
+                .map(file -> Path.of(file).toAbsolutePath());
     }
 
     /** Returns the blob service's second URL, which only nodes use. */
@@ -162,7 +163,10 @@ public final class LocalCluster implements AutoCloseable {
     /** Whatever tokens and authorities the nodes were given, they accept each other's. */
     private HttpOptions asANode() {
         HttpOptions own = httpOptions();
-        return own.withToken(givenFile("tokens-file").map(Tokens::read).map(Tokens::nodeToken).orElse(own.token()))
+        return own.withToken(givenFile("tokens-file")
+                        .map(Tokens::read)
+                        .map(Tokens::nodeToken)
+                        .orElse(own.token()))
                 .withCaFile(givenFile("tls-ca").orElse(own.caFile()));
     }
 

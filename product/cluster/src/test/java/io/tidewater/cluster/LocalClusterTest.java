@@ -44,7 +44,8 @@ class LocalClusterTest {
     void itGetsReadyWithTheCallersOwnTokensAndCertificates() {
         var own = new Credentials(dir.resolve("own"));
         var settings = new HashMap<>(own.nodeSettings());
-        settings.replaceAll((_, file) -> Path.of("").toAbsolutePath().relativize(Path.of(file)).toString());
+        settings.replaceAll((_, file) ->
+                Path.of("").toAbsolutePath().relativize(Path.of(file)).toString());
         var options = ClusterOptions.in(dir.resolve("a/b/c/d/e/f/g/h")).withNodes(1);
 
         try (var cluster = new LocalCluster(options.withNodeSettings(settings))) {

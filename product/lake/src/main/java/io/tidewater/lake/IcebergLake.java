@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -233,8 +234,9 @@ public final class IcebergLake implements Lake {
     }
 
     /** That file's JSON as {@link WholeHistory#of} gives it. The file holds only the newest snapshots. */
-    public CompletableFuture<List<byte[]>> withHistory(String metadataKey, byte[] stored, boolean onlyCurrent) {
-        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent);
+    public CompletableFuture<List<byte[]>> withHistory(
+            String metadataKey, byte[] stored, boolean onlyCurrent, Set<String> lost) {
+        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, lost);
     }
 
     /**

@@ -1,9 +1,8 @@
 package io.tidewater.lake;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.Buckets;
 import io.tidewater.store.Due;
+import io.tidewater.store.MissingObjectException;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.Striping;
 import java.time.Duration;
@@ -49,7 +48,7 @@ final class FakeStore implements ObjectStore {
         reads.add(key);
         return answers.thenApply(_ -> {
             if (!objects.containsKey(key)) {
-                throw new TidewaterException(ErrorCode.CORRUPT, "the object " + key + " is missing");
+                throw new MissingObjectException(key, key);
             }
             byte[] bytes = part.apply(objects.get(key));
             bytesRead += bytes.length;

@@ -1,6 +1,7 @@
 package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.lake.history.History;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
@@ -103,6 +105,10 @@ class HistoryTest {
         table.store.objects.remove(lost);
         table.changeOwner();
 
+        assertThatThrownBy(table::served)
+                .as("the version may only have expired")
+                .hasMessageContaining(lost);
+        table.lost = Set.of(lost);
         assertThat(snapshots().getFirst().operation()).isEqualTo("overwrite");
         assertThat(table.stock().rows()).hasSize(commits);
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).anyMatch(problem -> problem.contains(lost));

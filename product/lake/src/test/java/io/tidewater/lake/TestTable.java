@@ -45,6 +45,10 @@ import org.apache.iceberg.PartitionSpec;
 /** One table, with the core's part played in the simplest way: upload, move the pointer, delete what is obsolete. */
 final class TestTable {
     final FakeStore store = new FakeStore();
+
+    /** The segments that the catalog has found to be lost. */
+    Set<String> lost = Set.of();
+
     IcebergLake lake;
     private Executor decoding = Runnable::run;
     TableDefinition definition;
@@ -251,7 +255,7 @@ final class TestTable {
     /** The current version as the catalog gives it. */
     byte[] served() {
         var json = new ByteArrayOutputStream();
-        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), false))
+        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), false, lost))
                 .forEach(json::writeBytes);
         return json.toByteArray();
     }

@@ -11,7 +11,7 @@ public final class MissingObjectException extends TidewaterException {
 
     private final String key;
 
-    MissingObjectException(String key, String location) {
+    public MissingObjectException(String key, String location) {
         super(ErrorCode.CORRUPT, "the object " + location + " is missing");
         this.key = key;
     }

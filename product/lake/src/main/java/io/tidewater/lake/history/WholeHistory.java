@@ -10,12 +10,14 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.store.MissingObjectException;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -72,13 +74,16 @@ public final class WholeHistory {
      * The history starts after the last damaged segment, if there is one, so that the rows can still be read.
      *
      * @param onlyCurrent leaves out the other snapshots. The log stays whole, for readers that fetch them later
+     * @param lost segments that are known to be. Any other that is missing fails this, since the version may only have expired
      */
-    public CompletableFuture<List<byte[]>> of(Metadata table, boolean onlyCurrent) {
+    public CompletableFuture<List<byte[]>> of(Metadata table, boolean onlyCurrent, Set<String> lost) {
         if (table.snapshots().isEmpty()) {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
         Run newest = Run.of(table.snapshots());
-        return Futures.all(SegmentRef.allIn(table).stream().map(this::fetch).toList())
+        return Futures.all(SegmentRef.allIn(table).stream()
+                        .map(segment -> fetch(segment, lost))
+                        .toList())
                 .thenApply(found -> {
                     var runs = new ArrayList<Run>();
                     found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
@@ -99,10 +104,12 @@ public final class WholeHistory {
         return table.with(table.location(), properties);
     }
 
-    private CompletableFuture<Optional<Run>> fetch(SegmentRef segment) {
+    private CompletableFuture<Optional<Run>> fetch(SegmentRef segment, Set<String> lost) {
         return segments.get(segment.key()).thenApply(Optional::of).exceptionally(failure -> {
             TidewaterException cause = TidewaterException.from(failure);
-            if (cause.code() != ErrorCode.CORRUPT) {
+            boolean mayHaveExpired =
+                    MissingObjectException.keyBehind(cause).isPresent() && !lost.contains(segment.key());
+            if (cause.code() != ErrorCode.CORRUPT || mayHaveExpired) {
                 throw cause;
             }
             return Optional.empty();

@@ -17,17 +17,17 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import io.tidewater.server.http.ResponseStream;
 import io.tidewater.server.tables.ClientLogic;
+import io.tidewater.server.tables.Expiry;
 import io.tidewater.server.tables.MetadataFiles;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
-import io.tidewater.store.MissingObjectException;
 import io.tidewater.store.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -64,29 +64,20 @@ final class LookUps {
 
     /** With {@code fresh}, checkpoints first, so that the version holds every row acknowledged before the request. */
     Answer load(Exchange exchange, boolean fresh) {
+        return Expiry.outlast(lost -> load(exchange, fresh, lost));
+    }
+
+    private Answer load(Exchange exchange, boolean fresh, Set<String> lost) {
         Name name = nameIn(exchange.parameters());
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return loaded(exchange, version.base().metadataKey(), version::metadataJson);
+            return loaded(exchange, version.base().metadataKey(), version::metadataJson, lost);
         }
-        Optional<String> missing = Optional.empty();
-        while (true) {
-            Receipt receipt = fresh
-                    ? exchange.await(client.checkpoints(exchange).checkpoint(name.table()))
-                    : exchange.await(client.tables(exchange).lookUp(name.table()))
-                            .receipt();
-            String key = PinnedName.metadataKey(receipt);
-            try {
-                return loaded(exchange, key, () -> exchange.await(files.share(key, () -> lake.metadataJson(key))));
-            } catch (TidewaterException e) {
-                // A version may expire while a node stands still. It is lost only if the table still names it.
-                Optional<String> missed = MissingObjectException.keyBehind(e);
-                if (missed.isEmpty() || missed.equals(missing)) {
-                    throw e;
-                }
-                missing = missed;
-            }
-        }
+        Receipt receipt = fresh
+                ? exchange.await(client.checkpoints(exchange).checkpoint(name.table()))
+                : exchange.await(client.tables(exchange).lookUp(name.table())).receipt();
+        String key = PinnedName.metadataKey(receipt);
+        return loaded(exchange, key, () -> exchange.await(files.share(key, () -> lake.metadataJson(key))), lost);
     }
 
     Answer exists(Exchange exchange) {
@@ -99,7 +90,7 @@ final class LookUps {
         return Answer.NO_CONTENT;
     }
 
-    private Answer loaded(Exchange exchange, String key, Supplier<byte[]> metadata) {
+    private Answer loaded(Exchange exchange, String key, Supplier<byte[]> metadata, Set<String> lost) {
         boolean onlyCurrent = switch (exchange.parameters().text("snapshots").orElse("all")) {
             case "all" -> false;
             case "refs" -> true;
@@ -126,7 +117,7 @@ final class LookUps {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
                     key,
                     small ? 0 : (long) PARSED_GROWTH * stored.length,
-                    () -> lake.withHistory(key, stored, onlyCurrent))));
+                    () -> lake.withHistory(key, stored, onlyCurrent, lost))));
             parts.add(new byte[] {'}'});
             exchange.addHeader("ETag", tag);
             return answerOf(exchange, parts);

@@ -76,6 +76,10 @@ public final class PinnedVersions {
      * it is the newest, it comes from the store: the lake's cache could outlive the files that it names.
      */
     public Version fetch(Requester sender, TableName table, String pin) {
+        return Expiry.outlast(_ -> fetchOnce(sender, table, pin));
+    }
+
+    private Version fetchOnce(Requester sender, TableName table, String pin) {
         Reply.Table current = sender.await(client.tables(sender).describe(table));
         TableDefinition now = current.definition();
         String folders = TableFolders.of(now).stem();
