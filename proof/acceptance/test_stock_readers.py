@@ -499,6 +499,80 @@ def test_older_rows_gain_hundreds_of_columns_of_every_type(tw: Client, spark: Sp
     assert {len(column) - column.null_count for column in read(receipt).drop_columns(["id", "text"]).columns} == {0}
 
 
+def places(a: str, b: str) -> pa.Schema:
+    pair = pa.struct({a: pa.int64(), b: pa.int64()})
+    nested = [("s", pair), ("items", pa.list_(pair)), ("places", pa.map_(pa.string(), pair))]
+    return pa.schema([("id", pa.int64()), *pair, *nested, ("deep", pa.list_(pa.list_(pair)))])
+
+
+def row_of(pair: Row) -> Row:
+    return {
+        "id": next(iter(pair.values())),
+        **pair,
+        "s": pair,
+        "items": [pair],
+        "deep": [[pair]],
+        "places": [("key", pair)],
+    }
+
+
+@pytest.fixture(scope="module")
+def changed_columns(tw: Client) -> list[tuple[Receipt, list[Row]]]:
+    """A receipt and its rows after each step of a migration, which writers outlast."""
+    table, steps = create(tw, places("a", "b"), tablets=2), []
+
+    def swap(place: str) -> None:
+        for old, new in ("a", "between"), ("b", "a"), ("between", "b"):
+            tw.rename_column(table, place + old, new)
+
+    with tw.stream(table, "old") as old:
+        store(tw, table, [row_of({"a": 1, "b": 2})])
+        swap("")
+        swap("s.")
+        steps.append((tw.checkpoint(table), [row_of({"a": 1, "b": 2}) | {"b": 1, "a": 2, "s": {"b": 1, "a": 2}}]))
+        swap("items.")
+        swap("places.")
+        swap("deep.")
+        old.append([row_of({"a": 3, "b": 4})])
+        steps.append((tw.checkpoint(table), [row_of({"b": 1, "a": 2}), row_of({"b": 3, "a": 4})]))
+    with tw.stream(table, "old") as old:
+        part = tw.stage(table, [row_of({"b": 7, "a": 8})])
+        for place in "", "s.", "items.", "places.", "deep.":
+            tw.drop_column(table, place + "a")
+        old.append([row_of({"b": 5, "a": 6})])
+    for place in "", "s.", "items.", "places.", "deep.":
+        tw.add_column(table, place + "a", "long")
+    with tw.transaction(table, "job") as job:
+        job.commit(parts=[part])
+    return [*steps, (tw.checkpoint(table), [row_of({"b": n, "a": None}) for n in (1, 3, 5, 7)])]
+
+
+def test_renamed_and_dropped_columns(changed_columns: list[tuple[Receipt, list[Row]]], read: Reader) -> None:
+    for receipt, rows in changed_columns:
+        for found in read(receipt), receipt.to_arrow():
+            assert comparable(found) == comparable(rows)
+
+
+def test_filters_go_by_the_new_names(changed_columns: list[tuple[Receipt, list[Row]]], spark: SparkSession) -> None:
+    for receipt, _ in changed_columns:
+        assert read_with_pyiceberg.pinned(receipt).scan("b = 1 and s.b = 1").to_arrow().num_rows == 1
+        assert read_with_spark.pinned(spark, receipt).where("b = 1 and s.b = 1").count() == 1
+        for column in pl.col("b"), pl.col("s").struct.field("b"):
+            assert read_with_polars.pinned(receipt).filter(column == 1).collect().height == 1
+
+
+def test_a_partition_column_is_renamed(tw: Client, spark: SparkSession) -> None:
+    table = create(tw, pa.schema({"a": pa.int64(), "b": pa.int64()}), partition_by=["a", "bucket(4, b)"])
+    store(tw, table, [{"a": n, "b": n} for n in range(5)])
+    tw.rename_column(table, "a", "x")
+    assert tw.rename_column(table, "b", "y").partition_by == ["x", "bucket(4, y)"]
+    receipt = store(tw, table, [{"x": 1, "y": 1}])
+
+    assert read_with_pyiceberg.pinned(receipt).scan("x = 1 and y = 1").to_arrow()["x"].to_pylist() == [1, 1]
+    assert read_with_spark.pinned(spark, receipt).where("x = 1 and y = 1").count() == 2
+    assert read_with_polars.pinned(receipt).filter(x=1, y=1).collect().height == 2
+
+
 def test_names_with_dots(tw: Client, spark: SparkSession, read: Reader) -> None:
     inner = pa.struct({"c.d": pa.int64()})
     schema = pa.schema({"id": pa.int64(), "a.b": pa.int64(), "a_x2Eb": pa.int64(), "s.t": inner})

@@ -86,6 +86,17 @@ def test_but_fails_if_a_new_value_needs_the_wider_type(
         reader.read_all()
 
 
+def test_or_if_a_column_is_another_of_the_same_name(tw: Client, table: str, cut: Any) -> None:
+    tw.add_column(table, "more", "long")
+    reader = tw.scan(table).to_reader()
+    tw.drop_column(table, "more")
+    tw.add_column(table, "more", "long")
+    cut()
+
+    with pytest.raises(TidewaterError, match="has changed"):
+        reader.read_all()
+
+
 @pytest.mark.parametrize("replaced", [False, True])
 def test_a_scan_whose_version_is_gone_says_why(
     tw: Client, of_rows: Client, table: str, cut: Any, monkeypatch: pytest.MonkeyPatch, replaced: bool

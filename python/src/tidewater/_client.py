@@ -106,6 +106,14 @@ class Client:
     def widen_column(self, table: str, column: str, wider: pa.DataType | str) -> Table:
         return self._run(lambda r: Tables(r).alter(table, lambda old: _schema.with_wider_column(old, column, wider)))
 
+    def rename_column(self, table: str, column: str, to: str) -> Table:
+        """Gives a column, or a field such as `context.locale`, another name. Open writers carry on with the old one."""
+        return self._run(lambda r: Tables(r).change(table, {"kind": "rename_column", "column": column, "to": to}))
+
+    def drop_column(self, table: str, column: str, *, dry_run: bool = False) -> Table:
+        """Drops a column or a field with its values, for good. `dry_run` only gives the table as it would be."""
+        return self._run(lambda r: Tables(r).change(table, {"kind": "drop_column", "column": column}, dry_run))
+
     def drop_table(self, table: str) -> None:
         self._run(lambda router: Tables(router).drop(table))
 

@@ -66,6 +66,14 @@ def are_stored_as(wanted: Sequence[Wanted], stored: Sequence[pa.Field]) -> bool:
     )
 
 
+def begin_with(later: Sequence[Wanted], first: Sequence[Wanted]) -> bool:
+    """Whether no field has been renamed or dropped."""
+    return len(first) <= len(later) and all(
+        (now.id, now.field.name) == (then.id, then.field.name) and begin_with(now.children, then.children)
+        for now, then in zip(later, first, strict=False)
+    )
+
+
 def _id_of(field: pa.Field) -> bytes | None:
     return (field.metadata or {}).get(b"PARQUET:field_id")
 

@@ -19,6 +19,7 @@ from ._cluster import RouteTable
 from ._errors import ErrorCode, TidewaterError
 from ._held import HeldRows
 from ._http import READ_BYTES, connection_faults
+from ._parquet import begin_with
 from ._protocol import ROUTES, Message, position_of
 from ._readers import AllOrFailure
 from ._response import FilesFailed, Frames, Item, Part, Response, ScanError
@@ -143,6 +144,7 @@ class Reading:
         self._may_start_afresh = True
         self._may_call = bool(request["base_only"]) and resumed is None and self._files != "off"
         self.schema = self._open()
+        self._first_columns = self._columns
         self._table_id = self._download.table_id
 
     def __iter__(self) -> Generator[Item]:
@@ -194,8 +196,11 @@ class Reading:
             first = later.cast(self.schema)
             if not any(map(_was_rounded, later.columns, first.columns)):
                 return first
+        raise self._changed()
+
+    def _changed(self) -> TidewaterError:
         message = f"the scan broke, and a column of {self._table} has changed: run it again"
-        raise TidewaterError(ErrorCode.UNAVAILABLE, message)
+        return TidewaterError(ErrorCode.UNAVAILABLE, message)
 
     def _begin(self) -> _Download | _Reply:
         if self._may_call:
@@ -220,6 +225,7 @@ class Reading:
             try:
                 frames = Frames(io.BufferedReader(self._download, READ_BYTES).read)
                 self._response = Response(self._session, frames, self._keeps)
+                self._columns = frames.columns
                 return frames.schema
             except TidewaterError as fault:
                 self._download.close()
@@ -248,6 +254,8 @@ class Reading:
         self._open()
         if self._download.table_id != self._table_id:
             raise self._dropped()
+        if not begin_with(self._columns, self._first_columns):
+            raise self._changed()
 
     def _note_break(self, fault: TidewaterError) -> None:
         self._breaks += 1

@@ -8,6 +8,7 @@ import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -155,6 +156,20 @@ public final class Tidewater implements AutoCloseable {
     public TableDefinition widenColumn(String table, String column, Type wider) {
         return await(async.tables().widenColumn(TableName.parse(table), column, wider))
                 .definition();
+    }
+
+    /** The column may be a path, and {@code to} is its new name. Open writers carry on with the old one. */
+    public TableDefinition renameColumn(String table, String column, String to) {
+        return changeTable(table, new DefinitionChange.RenameColumn(column, to));
+    }
+
+    /** Drops a column or a field with its values, for good. */
+    public TableDefinition dropColumn(String table, String column) {
+        return changeTable(table, new DefinitionChange.DropColumn(column));
+    }
+
+    private TableDefinition changeTable(String table, DefinitionChange change) {
+        return await(async.tables().change(TableName.parse(table), change)).definition();
     }
 
     public void dropTable(String table) {

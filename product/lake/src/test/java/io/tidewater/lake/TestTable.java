@@ -8,6 +8,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -162,8 +163,16 @@ final class TestTable {
     }
 
     void alter(Schema schema) {
-        publish(Futures.await(begin(new TableChange.Alter(definition, definition.withSchema(schema)))));
-        definition = definition.withSchema(schema);
+        redefine(definition.withSchema(definition.history().withUnusedIds(schema)));
+    }
+
+    void change(DefinitionChange change) {
+        redefine(change.applyTo(definition, definition.schemaId()));
+    }
+
+    private void redefine(TableDefinition next) {
+        publish(Futures.await(begin(new TableChange.Alter(definition, next))));
+        definition = next;
     }
 
     CompletableFuture<Version> begin(TableChange change) {

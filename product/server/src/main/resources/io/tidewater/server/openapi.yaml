@@ -917,6 +917,7 @@ components:
           required: [revision]
           properties:
             revision: {type: integer, format: int32, description: How often the rules have changed.}
+            partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
     BaseTable:
       type: object
       required: [metadata_key, timeline]
@@ -1106,12 +1107,15 @@ components:
         partition_by: {type: array, items: {type: string}}
     Change:
       type: object
-      description: Has either add_column or widen_column.
-      required: [type]
+      description: Has one change. Adding and widening need a type, and renaming needs to.
       properties:
         add_column: {type: string}
         widen_column: {type: string}
+        rename_column: {type: string}
+        drop_column: {type: string}
         type: {type: string}
+        to: {type: string}
+        dry_run: {type: boolean, description: Only gives the table as it would be. Not for a change with a type.}
     Page:
       type: object
       description: Pass next as after to get the following page.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Type;
 import io.tidewater.client.Tidewater;
 import java.net.http.HttpResponse;
@@ -90,6 +91,29 @@ class RepeatsTest {
         assertThat(call("arrow", arrow).path("result").asText()).isEqualTo("appended");
         assertThat(append(0, row.replace("1,", "2,")).code()).isEqualTo("offset_overlap");
         assertThat(http.count(table)).isEqualTo(1);
+    }
+
+    @Test
+    void aHandleKeepsItsNamesAndItsRepeatsUntilADroppedNameIsUsedAgain() {
+        String row = Http.quoted("{'id': 1, 'url': '/', 'ratio': 0.5}");
+        append(0, row).ok();
+
+        try (var client = Tidewater.connect(http.address())) {
+            client.renameColumn(table, "ratio", "share");
+            client.dropColumn(table, "url");
+            client.widenColumn(table, "share", Type.DOUBLE);
+            append(0, row).ok();
+            append(1, row.replace("0.5", "0.1234567890123")).ok();
+            assertThat(client.count(table, ScanRequest.all().withWhere("share = 0.1234567890123")))
+                    .isOne();
+            client.addColumn(table, "url", Type.STRING);
+        }
+
+        append(0, row).ok();
+        assertThat(append(2, row).code()).isEqualTo("schema_conflict");
+        handle = open();
+        append(2, row.replace("ratio", "share")).ok();
+        assertThat(http.count(table)).isEqualTo(3);
     }
 
     @Test

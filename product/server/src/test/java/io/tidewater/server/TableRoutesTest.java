@@ -187,6 +187,33 @@ class TableRoutesTest {
     }
 
     @Test
+    void aTransactionOutlastsARenameAndADrop() {
+        String table = "/v1/tables/routes.renamed";
+        http.post("/v1/tables", quoted("{'table': 'routes.renamed', 'columns': 'a int, s struct<b int, c int>'}"))
+                .ok();
+        String job = table + "/transactions/job";
+        String handle = http.post(job + "/open", "").ok().path("handle").asText();
+
+        Stream.of(
+                        "{'rename_column': 's.b', 'to': 'x'}",
+                        "{'drop_column': 's.c'}",
+                        "{'drop_column': 'a', 'dry_run': true}")
+                .forEach(change -> http.send("PATCH", table, quoted(change)).ok());
+        http.post(job + "/commit?handle=" + handle, quoted("{'a': 1, 's': {'b': 2, 'c': 3}}"))
+                .ok();
+
+        assertThat(scan(http, "routes.renamed", "{}").strip()).isEqualTo(quoted("{'a':1,'s':{'x':2}}"));
+        assertThat(Stream.of(
+                        "{}",
+                        "{'rename_column': 'a'}",
+                        "{'rename_column': 'a', 'to': 'S'}",
+                        "{'add_column': 'n', 'type': 'int', 'dry_run': true}",
+                        "{'drop_column': 'a', 'to': 'b'}"))
+                .map(change -> http.send("PATCH", table, quoted(change)).code())
+                .containsOnly("bad_request");
+    }
+
+    @Test
     void listingsArePagedAndSearched() {
         Stream.of("ant", "bee", "beetle").forEach(name -> http.createTable("paged." + name));
 

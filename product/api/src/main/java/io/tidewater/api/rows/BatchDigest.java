@@ -8,7 +8,7 @@ import io.tidewater.api.schema.Schema;
  * they are worked out must never change.
  *
  * <p>The low half of each covers the floating-point values, which a widening changes: the text 0.1 is not the same number
- * as a float and as a double. The high half covers all else, and is the same under every schema of a table.
+ * as a float and as a double. The high half covers all else, and is the same until a column is dropped.
  *
  * @param all of every row, in order
  */

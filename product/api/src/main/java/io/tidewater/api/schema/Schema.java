@@ -61,6 +61,18 @@ public record Schema(List<Field> fields) {
         return fields.get(index);
     }
 
+    /** The same for a name that may be in double quotes, and whose column must not be nested. */
+    public Field primitiveColumn(String text) {
+        String name = text.strip();
+        boolean quoted = name.length() > 2 && name.startsWith("\"") && name.endsWith("\"");
+        Field field = field(quoted ? name.substring(1, name.length() - 1).replace("\"\"", "\"") : name);
+        if (field.type().isNested()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "the column is a " + field.type() + ", not of a primitive type");
+        }
+        return field;
+    }
+
     /** The position of the column of this name, in any letter case, or -1. */
     public int indexOf(String name) {
         for (int i = 0; i < fields.size(); i++) {
@@ -175,6 +187,20 @@ public record Schema(List<Field> fields) {
             }
         }
         return wide;
+    }
+
+    /** Whether it has every field of an earlier schema, under the same name. */
+    public boolean isExtensionOf(Schema earlier) {
+        return earlier.size() <= size()
+                && IntStream.range(0, earlier.size()).allMatch(i -> {
+                    Field was = earlier.field(i);
+                    Field is = field(i);
+                    return was.id() == is.id()
+                            && was.name().equals(is.name())
+                            && (!was.type().isNested()
+                                    || new Schema(is.type().children())
+                                            .isExtensionOf(new Schema(was.type().children())));
+                });
     }
 
     /** Whether a float of an earlier version of this schema is a double here. */

@@ -2,9 +2,15 @@ package io.tidewater.api.schema;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * What a table's schemas mean for one another. A value belongs to a field id, which is never used twice, while callers know
@@ -13,6 +19,15 @@ import java.util.function.IntFunction;
  * @param schemas oldest first; the last is current
  */
 public record SchemaHistory(List<Schema> schemas) {
+    private static final int TOP = 0;
+
+    /** A name within the struct that has this id. */
+    private record Place(int parent, String name) {
+        static Place of(int parent, Field field) {
+            return new Place(parent, field.name().strip().toLowerCase(Locale.ROOT));
+        }
+    }
+
     /** The next schema as it is stored. Its author numbered new fields after the current ones, not after dropped ones. */
     public Schema withUnusedIds(Schema next) {
         int current = current().highestId();
@@ -55,6 +70,61 @@ public record SchemaHistory(List<Schema> schemas) {
                             ErrorCode.BAD_REQUEST, "column " + Lexer.show(path) + " cannot be dropped: " + use);
                 });
         return Optional.of(current().dropColumn(path));
+    }
+
+    /** The last schema before any column of this one, or any that was added since, is renamed or dropped. */
+    public int lastWithNamesOf(int schemaId) {
+        int last = schemaId;
+        while (last + 1 < schemas.size() && schemas.get(last + 1).isExtensionOf(schemas.get(last))) {
+            last++;
+        }
+        return last;
+    }
+
+    /** The schema that the last rename or drop made, or 0. */
+    public int firstWithCurrentNames() {
+        int first = schemas.size() - 1;
+        while (first > 0 && schemas.get(first).isExtensionOf(schemas.get(first - 1))) {
+            first--;
+        }
+        return first;
+    }
+
+    /** Whether a field of either schema was dropped before the other. */
+    public boolean dropsBetween(int oneId, int otherId) {
+        return !idsOf(schemas.get(Math.max(oneId, otherId))).containsAll(idsOf(schemas.get(Math.min(oneId, otherId))));
+    }
+
+    /** A dropped column of this schema whose name another now has. Its values would go nowhere while that one stayed null. */
+    public Optional<String> replacedName(int schemaId) {
+        Set<Integer> live = idsOf(current());
+        return movedName(schemaId, id -> !live.contains(id));
+    }
+
+    private Optional<String> movedName(int schemaId, IntPredicate among) {
+        Map<Place, Integer> now = idsByPlace(current());
+        return idsByPlace(schemas.get(schemaId)).entrySet().stream()
+                .filter(old -> !old.getValue().equals(now.getOrDefault(old.getKey(), old.getValue()))
+                        && among.test(old.getValue()))
+                .map(old -> String.join(".", schemas.get(schemaId).pathTo(old.getValue())))
+                .findFirst();
+    }
+
+    private static Set<Integer> idsOf(Schema schema) {
+        return schema.allFields().map(Field::id).collect(Collectors.toSet());
+    }
+
+    private static Map<Place, Integer> idsByPlace(Schema schema) {
+        var ids = new LinkedHashMap<Place, Integer>();
+        collect(TOP, schema.fields(), ids);
+        return ids;
+    }
+
+    private static void collect(int parent, List<Field> fields, Map<Place, Integer> ids) {
+        for (Field field : fields) {
+            ids.put(Place.of(parent, field), field.id());
+            collect(field.id(), field.type().children(), ids);
+        }
     }
 
     private void requireSamePath(int readSchemaId, Field field) {

@@ -20,7 +20,7 @@ public sealed interface DefinitionChange {
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
             return table.history()
                     .afterRename(readSchemaId, column, to)
-                    .map(table::withSchema)
+                    .map(table::withRenaming)
                     .orElse(table);
         }
     }

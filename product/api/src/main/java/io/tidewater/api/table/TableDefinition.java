@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id a UUID that is never reused
  * @param schemas every schema that the table has had; a schema's id is its index, and the last is current
- * @param partitionBy Iceberg transforms such as {@code day(at)}; empty when unpartitioned
+ * @param partitionBy Iceberg transforms such as {@code day(at)}; empty when unpartitioned. It follows the rules' last
+ *     partitioning, if they have any
  * @param folderSalt moves the table's folder, if its bucket was failing when the table was created
  */
 public record TableDefinition(
@@ -30,6 +31,10 @@ public record TableDefinition(
         schemas = List.copyOf(schemas);
         partitionBy = List.copyOf(partitionBy);
         rules = Objects.requireNonNullElse(rules, TableRules.NONE);
+        if (!rules.partitionings().isEmpty() && !schemas.isEmpty()) {
+            partitionBy =
+                    rules.partitionings().get(rules.partitionings().size() - 1).textIn(schemas.get(schemas.size() - 1));
+        }
     }
 
     public TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
@@ -70,12 +75,31 @@ public record TableDefinition(
         return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, others);
     }
 
-    /** As it was when this schema was current, but for its rules. */
+    /** With the columns and the partitioning that it had when this schema was current. */
     public TableDefinition upTo(int schemaId) {
         if (schemaId < 0 || schemaId > schemaId()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "table \"" + name + "\" has no schema " + schemaId);
         }
-        return withSchemas(schemas.subList(0, schemaId + 1));
+        TableRules then = rules.withPartitionings(rules.partitionings().stream()
+                .filter(each -> each.schemaId() <= schemaId)
+                .toList());
+        return new TableDefinition(name, id, tablets, schemas.subList(0, schemaId + 1), partitionBy, folderSalt, then);
+    }
+
+    /** Every partitioning that the table has had. The last is current. */
+    public List<Partitioning> partitionings() {
+        return rules.partitionings().isEmpty()
+                ? List.of(Partitioning.parse(partitionBy, 0, schemas.get(0)))
+                : rules.partitionings();
+    }
+
+    /** With a schema in which a column has another name, which {@code partitionBy} then has too. */
+    TableDefinition withRenaming(Schema next) {
+        List<Partitioning> all = partitionings();
+        Partitioning last = all.get(all.size() - 1);
+        return last.textIn(next).equals(last.textIn(schema()))
+                ? withSchema(next)
+                : withSchema(next).revised(rules.withPartitionings(all));
     }
 
     public SchemaHistory history() {
@@ -84,6 +108,8 @@ public record TableDefinition(
 
     /** Why the field with this id cannot be dropped, if it cannot. */
     Optional<String> useOf(int fieldId) {
-        return rules.useOf(fieldId);
+        return partitionings().stream().anyMatch(each -> each.uses(fieldId))
+                ? Optional.of("the table is or was partitioned by it")
+                : rules.useOf(fieldId);
     }
 }

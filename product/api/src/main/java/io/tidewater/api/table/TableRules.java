@@ -1,5 +1,6 @@
 package io.tidewater.api.table;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -7,9 +8,14 @@ import java.util.Optional;
  * is sure to have the newest rules.
  *
  * @param revision how often they have changed, so that a late copy of one change cannot undo the next
+ * @param partitionings every one that the table has had, or none while its first holds as it was typed
  */
-public record TableRules(int revision) {
-    public static final TableRules NONE = new TableRules(0);
+public record TableRules(int revision, List<Partitioning> partitionings) {
+    public static final TableRules NONE = new TableRules(0, List.of());
+
+    public TableRules {
+        partitionings = List.copyOf(partitionings);
+    }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
     public Optional<String> useOf(int fieldId) {
@@ -17,6 +23,10 @@ public record TableRules(int revision) {
     }
 
     TableRules withRevision(int other) {
-        return new TableRules(other);
+        return new TableRules(other, partitionings);
+    }
+
+    TableRules withPartitionings(List<Partitioning> others) {
+        return new TableRules(revision, others);
     }
 }

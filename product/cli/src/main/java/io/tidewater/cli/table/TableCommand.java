@@ -18,6 +18,8 @@ public final class TableCommand implements Group {
                 DescribeCommand.class,
                 ColumnCommand.Add.class,
                 ColumnCommand.Widen.class,
+                RenameColumnCommand.class,
+                DropColumnCommand.class,
                 DropCommand.class,
                 LocationsCommand.class);
     }

@@ -14,11 +14,14 @@ import java.util.stream.IntStream;
 final class FirstSchema {
     private FirstSchema() {}
 
-    /** Nothing if a value needs a type that was widened meanwhile. */
+    /** Nothing if a column was renamed or dropped meanwhile, or a value needs a type that was widened. */
     static Optional<RowBatch> fit(RowBatch batch, Schema first) {
         List<Field> now = batch.schema().fields();
         if (areAmong(first.fields(), now)) {
             return Optional.of(batch.project(first));
+        }
+        if (!batch.schema().isExtensionOf(first)) {
+            return Optional.empty();
         }
         RowBatch wide = batch.project(new Schema(withoutAdded(now, first.fields())));
         try {

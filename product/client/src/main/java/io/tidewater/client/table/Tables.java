@@ -104,7 +104,9 @@ public final class Tables {
                             throw refusal;
                         }
                         // The conflict may be with this very change, if its first answer was lost.
-                        return now.schemas().get(from.schemaId() + 1).equals(wanted)
+                        return now.schemas()
+                                        .get(from.schemaId() + 1)
+                                        .equals(from.history().withUnusedIds(wanted))
                                 ? CompletableFuture.completedFuture(current)
                                 : alter(caller, now, change);
                     });
@@ -117,12 +119,13 @@ public final class Tables {
                 caller,
                 operation -> operation
                         .call(new Call.DescribeTable(table))
-                        .thenCompose(current -> change(operation, current.definition(), change)));
+                        .thenCompose(current ->
+                                change(operation, new Call.ChangeTable(current.definition(), change, false))));
     }
 
     /** The same to a table that was read earlier, so that the change names the columns that the caller saw. */
     public CompletableFuture<Reply.Table> change(TableDefinition read, DefinitionChange change) {
-        return Operation.run(caller, operation -> change(operation, read, change));
+        return Operation.run(caller, operation -> change(operation, new Call.ChangeTable(read, change, false)));
     }
 
     /** The table as the change would leave it, or the change's refusal. Nothing is stored. */
@@ -131,18 +134,26 @@ public final class Tables {
     }
 
     /** It is sent again if another rule has changed meanwhile. Its columns keep the meaning that they had when it was made. */
-    private static CompletableFuture<Reply.Table> change(Caller caller, TableDefinition read, DefinitionChange change) {
-        return caller.call(new Call.ChangeTable(read, change, false)).exceptionallyCompose(thrown -> {
+    private static CompletableFuture<Reply.Table> change(Caller caller, Call.ChangeTable call) {
+        return caller.call(call).exceptionallyCompose(thrown -> {
             TidewaterException refusal = TidewaterException.from(thrown);
             if (refusal.code() != ErrorCode.SCHEMA_CONFLICT) {
                 throw refusal;
             }
-            return caller.call(new Call.DescribeTable(read.name())).thenCompose(current -> {
+            return caller.call(new Call.DescribeTable(call.table())).thenCompose(current -> {
                 TableDefinition now = current.definition();
-                if (!now.id().equals(read.id()) || now.rules().equals(read.rules())) {
+                if (!now.id().equals(call.tableId()) || now.rules().revision() == call.fromRevision()) {
                     throw refusal;
                 }
-                return change(caller, read.withRules(now.rules()), change);
+                return change(
+                        caller,
+                        new Call.ChangeTable(
+                                call.table(),
+                                call.tableId(),
+                                call.fromSchemaId(),
+                                now.rules().revision(),
+                                call.change(),
+                                false));
             });
         });
     }

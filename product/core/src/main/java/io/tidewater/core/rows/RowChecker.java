@@ -7,6 +7,7 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
@@ -81,25 +82,36 @@ public final class RowChecker {
 
     /**
      * The schema in which an append's rows are stored. That is the writer's own, unless it would round numbers for which
-     * the table now has a double.
+     * the table now has a double. Rows that are to be refused for their schema keep it.
      */
     private static int schemaIdFor(Call.Append call, List<Schema> tableSchemas) {
         int newest = tableSchemas.size() - 1;
         boolean wouldRound = call.schemaId() < newest
                 && call.format() != RowFormat.NATIVE
                 && tableSchemas.get(newest).widensAFloatOf(tableSchemas.get(call.schemaId()));
-        return wouldRound ? newest : call.schemaId();
+        return wouldRound
+                        && (tableSchemas.get(newest).isExtensionOf(tableSchemas.get(call.schemaId()))
+                                || new SchemaHistory(tableSchemas)
+                                        .replacedName(call.schemaId())
+                                        .isEmpty())
+                ? newest
+                : call.schemaId();
     }
 
     private LogRecord.Append check(Call.Append call, TabletRef ref, List<Schema> tableSchemas, int limitBytes) {
         int schemaId = schemaIdFor(call, tableSchemas);
         Schema schema = tableSchemas.get(schemaId);
+        Schema sent = tableSchemas.get(call.schemaId());
         byte[] batch = call.rows();
         if (batch.length == 0) {
             batch = BatchCodec.encode(RowBatch.builder(schema).build());
         } else if (call.format() == RowFormat.NATIVE_DOUBLES) {
-            Schema sent = tableSchemas.get(call.schemaId());
+
             batch = BatchCodec.encode(BatchCodec.decodeUnrounded(sent, batch, schema, limitBytes));
+        } else if (schemaId != call.schemaId() && !schema.isExtensionOf(sent)) {
+            // The names are the writer's.
+            byte[] unrounded = BatchCodec.encode(decoder.decode(call.format(), batch, sent.withDoubles(), limitBytes));
+            batch = BatchCodec.encode(BatchCodec.decodeUnrounded(sent, unrounded, schema, limitBytes));
         } else if (call.format() != RowFormat.NATIVE) {
             batch = BatchCodec.encode(decoder.decode(call.format(), batch, schema, limitBytes));
         }

@@ -174,6 +174,10 @@ final class StreamCalls {
 
     private CompletableFuture<Reply> log(Call.Append call, LogRecord.Append sent, Tablet tablet) {
         if (call.purpose() == Call.Append.Purpose.PART) {
+            Optional<Outcome.Refused> outdated = tablet.formerSchemas().obstacleTo(sent.schemaId());
+            if (outdated.isPresent()) {
+                return Futures.completed(Replies.of(outdated.get()));
+            }
             return stager.stage(sent, tablet)
                     .thenApply(outcome ->
                             outcome instanceof Outcome.Done ? new Reply.Appended(sent.rows()) : Replies.of(outcome));

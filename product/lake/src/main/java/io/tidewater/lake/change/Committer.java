@@ -11,6 +11,7 @@ import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
@@ -128,6 +129,16 @@ public final class Committer {
         CompletableFuture<Function<Commit, Version>> onlySchema = CompletableFuture.completedFuture(commit -> {
             // A new column may have taken the name of a partition field, which is better refused now than at a merge.
             commits.specs().of(table);
+            Snapshot current = commit.parent().currentSnapshot();
+            if (current != null && !table.schema().isExtensionOf(table.schemas().get(current.schemaId()))) {
+                // A reader of a snapshot takes its names from that snapshot's schema.
+                commit.addSnapshot(
+                        SnapshotIds.ofAppendTo(commit.parent(), nowMillis),
+                        commit.manifests(),
+                        List.of(),
+                        commit.parentSummary()
+                                .afterRewrite(Summary.Amount.of(List.of()), Summary.Amount.of(List.of()), List.of()));
+            }
             return commit.finish(parent.wantsMaintenance());
         });
         if (parent.manifestListKey() == null) {

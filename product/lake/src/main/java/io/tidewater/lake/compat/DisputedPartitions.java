@@ -13,6 +13,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -67,7 +68,8 @@ public final class DisputedPartitions {
 
     private static boolean isDisputedIn(Number place, PartitionField field, Type column, Object value) {
         @SuppressWarnings("unchecked") // The spec has checked that the transform takes the column's type.
-        var transform = (Transform<Object, Number>) field.transform();
+        var transform = (Transform<Object, Number>)
+                Transforms.fromString(field.transform().toString());
         Number transformed = transform.bind(column).apply(value);
         return testFor(field).test(value, transformed) && transformed.longValue() == place.longValue();
     }

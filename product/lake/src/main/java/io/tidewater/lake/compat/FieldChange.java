@@ -1,21 +1,21 @@
 package io.tidewater.lake.compat;
 
 import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A field that was added or widened.
+ * A field that differs between one schema and the next, other than by what is inside it.
  *
  * @param from null if it was added
+ * @param to null if it was dropped
  * @param repeated whether it lies inside a list or map
  */
-public record FieldChange(@Nullable Type from, Type to, boolean repeated) {
+public record FieldChange(@Nullable Field from, @Nullable Field to, boolean repeated) {
     public boolean isWidening() {
-        return from != null;
+        return from != null && to != null && !to.type().isNested() && !to.type().equals(from.type());
     }
 
     /** The id of the last schema that made such a change, or 0 if none did. */
@@ -32,22 +32,26 @@ public record FieldChange(@Nullable Type from, Type to, boolean repeated) {
         return id;
     }
 
-    /** Fields keep their order, and new ones have higher ids. */
+    /** Fields keep their order, and new ones come last. */
     private static boolean isBetween(
             List<Field> before, List<Field> after, boolean repeated, Predicate<FieldChange> wanted) {
         int next = 0;
-        for (Field field : after) {
-            Type to = field.type();
-            Type from = next < before.size() && before.get(next).id() == field.id()
-                    ? before.get(next++).type()
-                    : null;
-            boolean found = (from != null && from.isNested())
-                    ? isBetween(from.children(), to.children(), repeated || FileSchemas.isRepeated(to), wanted)
-                    : !to.equals(from) && wanted.test(new FieldChange(from, to, repeated));
-            if (found) {
+        for (Field from : before) {
+            Field to = next < after.size() && after.get(next).id() == from.id() ? after.get(next++) : null;
+            boolean differs = to == null
+                    || !to.name().equals(from.name())
+                    || (!to.type().isNested() && !to.type().equals(from.type()));
+            if ((differs && wanted.test(new FieldChange(from, to, repeated)))
+                    || (to != null
+                            && to.type().isNested()
+                            && isBetween(
+                                    from.type().children(),
+                                    to.type().children(),
+                                    repeated || FileSchemas.isRepeated(to.type()),
+                                    wanted))) {
                 return true;
             }
         }
-        return false;
+        return after.stream().skip(next).anyMatch(added -> wanted.test(new FieldChange(null, added, repeated)));
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -81,9 +82,11 @@ public final class FileSchemas {
         return locations.mapToInt(FileSchemas::idIn).min();
     }
 
-    /** Maintenance writes again each file whose schema id is below this. */
+    /** Maintenance writes again each file whose schema id is below this: it is misread, or holds dropped values. */
     public static int oldestThatServes(TableDefinition table) {
-        int changed = FieldChange.lastIn(table, FileSchemas::isMisread);
+        int changed = FieldChange.lastIn(
+                table,
+                change -> change.to() == null || isMisread(change, change.to().type()));
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }
 
@@ -103,18 +106,34 @@ public final class FileSchemas {
      * stays whole, since readers refuse a struct without it if release 0.1 listed the schema.
      */
     public static Schema padded(List<Schema> held, Schema later) {
-        return new Schema(padded(later.fields(), idsIn(held), false));
+        return new Schema(padded(later.fields(), idsFilled(held, later), false));
     }
 
     /** For rows that were stored in these schemas. */
     public static Shape shapeOf(TableDefinition table, List<Schema> held) {
-        return new Shape(padded(held, table.schema()), Collections.max(idsIn(held)));
+        return new Shape(padded(held, table.schema()), Collections.max(idsFilled(held, table.schema())));
     }
 
-    private static Set<Integer> idsIn(List<Schema> schemas) {
+    private static Set<Integer> idsFilled(List<Schema> held, Schema later) {
         var ids = new HashSet<Integer>();
-        schemas.forEach(schema -> addIds(schema.fields(), ids));
+        held.forEach(schema -> addIds(schema.fields(), ids));
+        addStandIns(later.fields(), ids);
         return ids;
+    }
+
+    /** Only its fields say where a struct is null. If all that it was stored with are dropped, a newer one takes that over. */
+    private static void addStandIns(List<Field> siblings, Set<Integer> ids) {
+        List<Field> held =
+                siblings.stream().filter(field -> ids.contains(field.id())).toList();
+        if (held.isEmpty()) {
+            addIds(
+                    siblings.stream()
+                            .sorted(Comparator.comparing(field -> field.type().isNested()))
+                            .limit(1)
+                            .toList(),
+                    ids);
+        }
+        held.stream().map(Field::type).filter(Type::isNested).forEach(type -> addStandIns(type.children(), ids));
     }
 
     private static List<Field> padded(List<Field> fields, Set<Integer> held, boolean repeated) {
@@ -162,10 +181,13 @@ public final class FileSchemas {
     /**
      * PyIceberg tests each file in that file's own schema: it rounds a filter's values to a narrower type, and takes a
      * missing field for unequal to everything. No filter reaches into a list or map, but Polars widens no decimal anywhere.
+     * In a list of lists, PyIceberg goes by a field's name.
      */
-    private static boolean isMisread(FieldChange change) {
-        return (change.isWidening() && change.to() instanceof Type.Decimal)
-                || (!change.repeated() && !isRepeated(change.to()));
+    private static boolean isMisread(FieldChange change, Type to) {
+        if (change.from() != null && !change.isWidening()) {
+            return change.repeated();
+        }
+        return (change.isWidening() && to instanceof Type.Decimal) || (!change.repeated() && !isRepeated(to));
     }
 
     /**

@@ -69,7 +69,7 @@ public final class StaleManifests {
                 ? 0
                 : ListedStatistics.mostAddedBytes(table.schemas().get(own));
         return (manifest.addedFilesCount() + manifest.existingFilesCount())
-                * (ListedStatistics.mostAddedBytes(table.schema()) - had);
+                * Math.max(0, ListedStatistics.mostAddedBytes(table.schema()) - had);
     }
 
     private static boolean isTruncated(TableDefinition table) {

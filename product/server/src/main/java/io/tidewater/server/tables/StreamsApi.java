@@ -15,6 +15,7 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
@@ -59,12 +60,16 @@ public final class StreamsApi {
         var open = new Call.OpenStream(
                 table.name(), table.id(), HashSpace.tabletOf(stream, table.tablets()), stream, client.drawId(), epoch);
         StreamState state = exchange.await(client.streams(exchange).take(open));
-        return Answer.json(new Opened(table.id() + "." + state.token(), state.nextOffset(), state.cursor()));
+        return Answer.json(new Opened(
+                WriterHandle.of(table.id() + "." + state.token(), table).toString(),
+                state.nextOffset(),
+                state.cursor()));
     }
 
     private Answer append(Exchange exchange) {
         Parameters given = exchange.parameters().only("handle", "offset", "cursor", "sequence");
-        Matcher handle = given.text("handle")
+        Optional<WriterHandle> writer = given.text("handle").map(WriterHandle::parse);
+        Matcher handle = writer.map(WriterHandle::right)
                 .map(HANDLE::matcher)
                 .filter(Matcher::matches)
                 .orElseThrow(() -> missing("handle, as opening the stream gave it"));
@@ -89,7 +94,7 @@ public final class StreamsApi {
                 Long.parseLong(handle.group(2)),
                 offset,
                 sequence.orElse(0L),
-                table.schemaId(),
+                writer.orElseThrow().schemaIdIn(table),
                 given.text("cursor").orElse(null),
                 ClientLogic.formatOf(exchange),
                 rows);

@@ -7,9 +7,11 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.table.Tables;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.calls.CallRules;
 import io.tidewater.server.calls.LargeReplies;
@@ -18,6 +20,7 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +37,27 @@ public final class TablesApi {
             @Nullable Integer tablets,
             @Nullable List<String> partitionBy) {}
 
-    /** Has one of the first two fields. */
-    record Change(@Nullable String addColumn, @Nullable String widenColumn, String type) {}
+    /** Has one field that names a change, with the {@code type} or the new name if that needs one. */
+    record Change(
+            @Nullable String addColumn,
+            @Nullable String widenColumn,
+            @Nullable String renameColumn,
+            @Nullable String dropColumn,
+            @Nullable String type,
+            @Nullable String to,
+            boolean dryRun) {
+        /** Those that are no new schema from the client. */
+        List<DefinitionChange> ofDefinition() {
+            var changes = new ArrayList<DefinitionChange>();
+            if (renameColumn != null) {
+                changes.add(new DefinitionChange.RenameColumn(renameColumn, needed("to", to)));
+            }
+            if (dropColumn != null) {
+                changes.add(new DefinitionChange.DropColumn(dropColumn));
+            }
+            return changes;
+        }
+    }
 
     /** {@code next} is the {@code after} of the following page, and is absent from the last. */
     record Page(List<TableName> tables, @Nullable TableName next) {}
@@ -106,13 +128,38 @@ public final class TablesApi {
     private Answer alter(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
         Change change = StrictReader.JSON.read(exchange.takeBody(), Change.class);
-        Type type = Type.parse(change.type());
-        if (change.addColumn() != null && change.widenColumn() == null) {
-            return Answer.json(exchange.await(client.tables(exchange).addColumn(table, change.addColumn(), type)));
-        } else if (change.widenColumn() != null && change.addColumn() == null) {
-            return Answer.json(exchange.await(client.tables(exchange).widenColumn(table, change.widenColumn(), type)));
+        List<DefinitionChange> others = change.ofDefinition();
+        String typed = change.addColumn() != null ? change.addColumn() : change.widenColumn();
+        if (others.size() + (change.addColumn() == null ? 0 : 1) + (change.widenColumn() == null ? 0 : 1) != 1) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "give one change, such as \"add_column\", \"widen_column\", \"rename_column\" or \"drop_column\"");
         }
-        throw new TidewaterException(ErrorCode.BAD_REQUEST, "give either \"add_column\" or \"widen_column\"");
+        if ((typed == null ? change.type() != null : change.dryRun())
+                || (change.renameColumn() == null && change.to() != null)) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "\"type\" goes with adding or widening, \"to\" with renaming, and \"dry_run\" with any change that has no type");
+        }
+        Tables tables = client.tables(exchange);
+        if (typed != null) {
+            Type type = Type.parse(needed("type", change.type()));
+            return Answer.json(exchange.await(
+                    change.addColumn() != null
+                            ? tables.addColumn(table, typed, type)
+                            : tables.widenColumn(table, typed, type)));
+        }
+        return Answer.json(exchange.await(
+                change.dryRun()
+                        ? tables.tryOut(client.describe(exchange), others.getFirst())
+                        : tables.change(table, others.getFirst())));
+    }
+
+    private static String needed(String field, @Nullable String value) {
+        if (value == null) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "\"" + field + "\" is missing or null");
+        }
+        return value;
     }
 
     private Answer drop(Exchange exchange) {

@@ -63,37 +63,42 @@ public final class TransactionsApi {
         Parameters given = exchange.parameters().only();
         TransactionWriter holder =
                 exchange.await(client.transactions(exchange).open(given.table(), given.path("name")));
-        return Answer.json(new Opened(holder.handle().toString(), holder.commits(), holder.cursor()));
+        return Answer.json(new Opened(
+                WriterHandle.of(holder.handle().toString(), holder.table()).toString(),
+                holder.commits(),
+                holder.cursor()));
     }
 
     private Answer commit(Exchange exchange) {
         Parameters given = exchange.parameters().only("handle", "cursor");
-        var handle = CommitHandle.parse(given.text("handle")
+        var writer = WriterHandle.parse(given.text("handle")
                 .orElseThrow(() -> new TidewaterException(
                         ErrorCode.BAD_REQUEST,
                         "a commit needs the query parameter handle, as opening the transaction gave it")));
+        var handle = CommitHandle.parse(writer.right());
         byte[] rows = exchange.takeBody();
         Call.Append commit = Transactions.smallCommit(
                 given.table(),
                 given.path("name"),
                 handle,
                 given.text("cursor").orElse(null),
-                client.describe(exchange).schemaId(),
+                writer.schemaIdIn(client.describe(exchange)),
                 ClientLogic.formatOf(exchange),
                 rows);
         decoding(exchange, () -> client.caller(exchange).call(commit));
-        return committed(handle);
+        return committed(handle, writer);
     }
 
     private Answer commitParts(Exchange exchange) {
         Parameters given = exchange.parameters().only();
         PartsToCommit body = StrictReader.JSON.read(exchange.takeBody(), PartsToCommit.class);
-        var handle = CommitHandle.parse(body.handle());
+        var writer = WriterHandle.parse(body.handle());
+        var handle = CommitHandle.parse(writer.right());
         List<Part> parts = body.parts().stream().map(Part::parse).toList();
         exchange.await(client.transactions(exchange)
                 .resume(client.describe(exchange), given.path("name"), handle)
                 .commit(body.cursor(), parts));
-        return committed(handle);
+        return committed(handle, writer);
     }
 
     private Answer stage(Exchange exchange) {
@@ -115,7 +120,8 @@ public final class TransactionsApi {
         return exchange.await(exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.get()), bulk)));
     }
 
-    private static Answer committed(CommitHandle handle) {
-        return Answer.json(new Committed(handle.next().toString(), handle.number()));
+    private static Answer committed(CommitHandle handle, WriterHandle writer) {
+        return Answer.json(new Committed(
+                new WriterHandle(handle.next().toString(), writer.schemaId()).toString(), handle.number()));
     }
 }

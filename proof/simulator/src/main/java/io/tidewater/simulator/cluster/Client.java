@@ -2,7 +2,9 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -97,6 +99,33 @@ public final class Client {
 
     public CompletableFuture<Reply.Table> addColumn(TableName table) {
         return tables.alter(table, schema -> Rows.withAnotherColumn(schema, host.name()));
+    }
+
+    public CompletableFuture<Reply.Table> addColumn(TableName table, String name) {
+        return tables.addColumn(table, name, Type.LONG);
+    }
+
+    public CompletableFuture<Reply.Table> change(TableName table, DefinitionChange change) {
+        return tables.change(table, change);
+    }
+
+    /** Adds a column, and then renames or drops one that was added before. The newest stays, since {@link Rows} go by it. */
+    public CompletableFuture<Reply.Table> changeColumns(TableName table) {
+        return addColumn(table).thenCompose(added -> {
+            TableDefinition read = added.definition();
+            List<String> names = read.schema().names().stream()
+                    .filter(name -> name.startsWith("column "))
+                    .toList();
+            if (names.size() < 2) {
+                return CompletableFuture.completedFuture(added);
+            }
+            String oldest = names.getFirst();
+            return tables.change(
+                    read,
+                    oldest.endsWith("renamed")
+                            ? new DefinitionChange.DropColumn(oldest)
+                            : new DefinitionChange.RenameColumn(oldest, oldest + " renamed"));
+        });
     }
 
     public CompletableFuture<Reply.Done> drop(TableName table) {

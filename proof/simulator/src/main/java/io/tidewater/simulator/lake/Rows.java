@@ -2,6 +2,7 @@ package io.tidewater.simulator.lake;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.util.Iterator;
@@ -10,7 +11,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of simulated tables. Every value follows from a row's id and from how many columns its writer knew, so a row
+ * The rows of simulated tables. Every value follows from a row's id and from the newest column that its writer knew, so a row
  * can be checked wherever it turns up and then be reduced to its id.
  */
 public final class Rows {
@@ -25,16 +26,17 @@ public final class Rows {
     private Rows() {}
 
     public static Schema withAnotherColumn(Schema schema, String author) {
-        return schema.addColumn("column " + schema.size() + " by " + author, Type.LONG);
+        return schema.addColumn("column " + schema.highestId() + " by " + author, Type.LONG);
     }
 
     public static RowBatch batch(Schema schema, long firstId, int count) {
         RowBatchBuilder rows = RowBatch.builder(schema, count);
+        int width = schema.highestId();
         for (long id = firstId; id < firstId + count; id++) {
             rows.column(0).appendLong(id);
-            rows.column(1).appendInt(schema.size());
+            rows.column(1).appendInt(width);
             for (int column = 2; column < schema.size(); column++) {
-                rows.column(column).append(valueOf(id, schema.size(), column));
+                rows.column(column).append(valueOf(id, width, schema.field(column)));
             }
         }
         return rows.build();
@@ -65,15 +67,16 @@ public final class Rows {
             return DAMAGED;
         }
         for (int column = 2; column < batch.schema().size(); column++) {
-            if (!Objects.equals(batch.get(row, column), valueOf(id, width, column))) {
+            if (!Objects.equals(
+                    batch.get(row, column), valueOf(id, width, batch.schema().field(column)))) {
                 return DAMAGED;
             }
         }
         // A narrower schema than the writer's has dropped some of its values.
-        return width <= batch.schema().size() ? id : DAMAGED;
+        return width <= batch.schema().highestId() ? id : DAMAGED;
     }
 
-    private static @Nullable Long valueOf(long id, int width, int column) {
-        return column < width ? Long.valueOf(id * 31 + column) : null;
+    private static @Nullable Long valueOf(long id, int width, Field column) {
+        return column.id() <= width ? Long.valueOf(id * 31 + column.id() - 1) : null;
     }
 }

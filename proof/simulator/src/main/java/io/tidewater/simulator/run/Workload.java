@@ -187,7 +187,7 @@ final class Workload {
                         client.createTable(table, dice.pick(List.of(1, 1, 2, 3, 4))),
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case LIST -> track(action, client, table, client.list());
-            case ADD_COLUMN -> track(action, client, table, client.addColumn(table));
+            case ADD_COLUMN -> track(action, client, table, client.changeColumns(table));
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");

@@ -1,15 +1,50 @@
 package io.tidewater.core.format.record;
 
+import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.TableRules;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link TableRules} as they are stored. A table that has never had any stores none. */
-public record SavedRules(int revision) {
+public record SavedRules(int revision, List<SavedPartitioning> partitionings) {
+    public record SavedPartitionTerm(int fieldId, String transform) {}
+
+    public record SavedPartitioning(int schemaId, List<SavedPartitionTerm> terms) {
+        static SavedPartitioning of(Partitioning each) {
+            return new SavedPartitioning(
+                    each.schemaId(),
+                    each.terms().stream()
+                            .map(term -> new SavedPartitionTerm(term.fieldId(), term.transform()))
+                            .toList());
+        }
+
+        Partitioning restore() {
+            return new Partitioning(
+                    schemaId,
+                    terms.stream()
+                            .map(term -> new PartitionTerm(term.fieldId, term.transform))
+                            .toList());
+        }
+    }
+
     public static @Nullable SavedRules of(TableRules rules) {
-        return rules.equals(TableRules.NONE) ? null : new SavedRules(rules.revision());
+        return rules.equals(TableRules.NONE)
+                ? null
+                : new SavedRules(
+                        rules.revision(),
+                        rules.partitionings().stream()
+                                .map(SavedPartitioning::of)
+                                .toList());
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
-        return saved == null ? TableRules.NONE : new TableRules(saved.revision);
+        return saved == null
+                ? TableRules.NONE
+                : new TableRules(
+                        saved.revision,
+                        saved.partitionings.stream()
+                                .map(SavedPartitioning::restore)
+                                .toList());
     }
 }

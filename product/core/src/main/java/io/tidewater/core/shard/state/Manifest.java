@@ -317,21 +317,24 @@ public final class Manifest implements LogState {
 
     private Outcome commit(LogRecord.Append small, int bytes, Tablet home, Runnable addRows) {
         var attempt = Transactions.Attempt.of(small);
-        return home.transactions().obstacleTo(attempt, rationBytes()).orElseGet(() -> {
-            home.transactions().take(attempt, small.rows(), writtenAtMillis);
-            if (small.rows() > 0) {
-                addRows.run();
-                countWrite(home, small.rows(), bytes);
-            }
-            return Outcome.DONE;
-        });
+        return home.transactions()
+                .obstacleTo(attempt, rationBytes())
+                .or(() -> home.formerSchemas().obstacleTo(small.schemaId()).filter(_ -> small.rows() > 0))
+                .orElseGet(() -> {
+                    home.transactions().take(attempt, small.rows(), writtenAtMillis);
+                    if (small.rows() > 0) {
+                        addRows.run();
+                        countWrite(home, small.rows(), bytes);
+                    }
+                    return Outcome.DONE;
+                });
     }
 
     private Outcome append(LogRecord.Append append, int bytes, Tablet tablet, Runnable addRows) {
         if (append.commit()) {
             return commit(append, bytes, tablet, addRows);
         }
-        switch (tablet.streams().append(append, rationBytes())) {
+        switch (tablet.streams().append(append, rationBytes(), tablet.formerSchemas())) {
             case Streams.Refused refused -> {
                 return refused.failure();
             }
@@ -387,7 +390,9 @@ public final class Manifest implements LogState {
                     i++) {
                 tablet.addSchema(schemas.share(definition.schemas().get(i)));
             }
-            tablet.adoptRules(definition.rules());
+            if (tablet.definition().schemaId() == first + definition.schemaId()) {
+                tablet.adoptRules(definition.rules());
+            }
         }
     }
 

@@ -222,7 +222,7 @@ public final class Streams {
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
-    Verdict append(LogRecord.Append append, long ration) {
+    Verdict append(LogRecord.Append append, long ration, FormerSchemas schemas) {
         LiveStream entry = appendedTo(append.stream());
         if (entry == null) {
             return new Refused(
@@ -238,12 +238,16 @@ public final class Streams {
         }
         if (append.rows() > 0 && append.offset() < entry.nextOffset()) {
             return end <= entry.nextOffset()
-                    ? repeated(append, entry)
+                    ? repeated(append, entry, schemas)
                     : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
         }
         var place = new Place(end, append.rows() == 0 ? append.sequence() : 0);
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
             return new Duplicate();
+        }
+        Optional<Outcome.Refused> outdated = schemas.obstacleTo(append.schemaId());
+        if (outdated.isPresent() && append.rows() > 0) {
+            return new Refused(outdated.get());
         }
         String cursor = append.cursor();
         long growth = cursor == null ? 0 : cursorBytes(cursor.length()) - cursorBytes(entry.cursorLength());
@@ -256,9 +260,9 @@ public final class Streams {
     }
 
     /** A batch that lies wholly below the next offset is a repeat, unless its rows are proven to be others. */
-    private static Verdict repeated(LogRecord.Append append, LiveStream stream) {
+    private static Verdict repeated(LogRecord.Append append, LiveStream stream, FormerSchemas schemas) {
         StreamEntry entry = stream.entry();
-        if (!contradicts(append, entry)) {
+        if (!contradicts(append, entry, schemas)) {
             return new Duplicate();
         }
         return new Refused(refuse(
@@ -271,10 +275,10 @@ public final class Streams {
     }
 
     /** A repeat may be cut or joined differently, so only hashes that cover the very same offsets are compared. */
-    private static boolean contradicts(LogRecord.Append append, StreamEntry entry) {
+    private static boolean contradicts(LogRecord.Append append, StreamEntry entry, FormerSchemas schemas) {
         LastBatch last = entry.lastBatch();
         SavedDigest sent = append.digest();
-        if (last == null || sent == null) {
+        if (last == null || sent == null || schemas.differByADrop(last.schemaId(), append.schemaId())) {
             return false;
         }
         boolean sameSchema = last.schemaId() == append.schemaId();

@@ -31,6 +31,7 @@ public final class Tablet {
     private final Generations generations;
     private TableDefinition definition;
     private @Nullable Home home;
+    private @Nullable FormerSchemas formerSchemas;
     private GenerationNumbering numbering = GenerationNumbering.FIRST;
     private long place;
     private boolean removed;
@@ -137,6 +138,13 @@ public final class Tablet {
         return definition;
     }
 
+    public FormerSchemas formerSchemas() {
+        if (formerSchemas == null) {
+            formerSchemas = new FormerSchemas(definition);
+        }
+        return formerSchemas;
+    }
+
     public Streams streams() {
         return streams;
     }
@@ -195,6 +203,7 @@ public final class Tablet {
 
     void addSchema(Schema next) {
         definition = definition.withSchema(next);
+        formerSchemas = null;
     }
 
     void adoptRules(TableRules rules) {

@@ -1,0 +1,82 @@
+package io.tidewater.api.table;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
+import io.tidewater.api.schema.Schema;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One part of a partitioning, which follows its column through renames.
+ *
+ * @param transform as Iceberg spells it, such as {@code day} or {@code bucket[16]}
+ */
+public record PartitionTerm(int fieldId, String transform) {
+    private static final String IDENTITY = "identity";
+    private static final String SYNTAX =
+            "write COLUMN, year(COLUMN), month(COLUMN), day(COLUMN), hour(COLUMN), bucket(N, COLUMN) or truncate(N, COLUMN)";
+    private static final Pattern CALL = Pattern.compile("(\\w+)\\s*(?:\\[(\\d{1,9})])?\\s*\\((.*)\\)");
+    private static final Pattern NUMBER_FIRST = Pattern.compile("(\\d{1,9})\\s*,(.+)");
+    private static final Pattern NUMBER_LAST = Pattern.compile("(.+),\\s*(\\d{1,9})");
+
+    /** Whether the transform suits the column's type is not checked here. */
+    public static PartitionTerm parse(String text, Schema schema) {
+        try {
+            return read(text.strip(), schema);
+        } catch (TidewaterException e) {
+            throw refusal(text, e);
+        }
+    }
+
+    public static TidewaterException refusal(String text, RuntimeException cause) {
+        return new TidewaterException(
+                ErrorCode.BAD_REQUEST, "cannot partition by " + text + ": " + cause.getMessage(), cause);
+    }
+
+    @JsonIgnore
+    public boolean isIdentity() {
+        return transform.equals(IDENTITY);
+    }
+
+    /** As {@link #parse} takes it. */
+    public String textIn(Schema schema) {
+        String column = Lexer.quoteName(schema.findField(fieldId).orElseThrow().name());
+        if (isIdentity()) {
+            return column;
+        }
+        return (transform.endsWith("]") ? transform.replace('[', '(').replace("]", ", ") : transform + "(") + column
+                + ")";
+    }
+
+    private static PartitionTerm read(String term, Schema schema) {
+        Matcher call = CALL.matcher(term);
+        if (schema.indexOf(term) >= 0 || !call.matches()) {
+            return new PartitionTerm(schema.primitiveColumn(term).id(), IDENTITY);
+        }
+        String transform = call.group(1).toLowerCase(Locale.ROOT);
+        String arguments = call.group(3).strip();
+        Matcher numberFirst = NUMBER_FIRST.matcher(arguments);
+        Matcher numberLast = NUMBER_LAST.matcher(arguments);
+        if (call.group(2) != null) {
+            return sized(transform, schema.primitiveColumn(arguments), call.group(2));
+        } else if (numberFirst.matches()) {
+            return sized(transform, schema.primitiveColumn(numberFirst.group(2)), numberFirst.group(1));
+        } else if (numberLast.matches()) {
+            return sized(transform, schema.primitiveColumn(numberLast.group(1)), numberLast.group(2));
+        } else if (!transform.matches("identity|(year|month|day|hour)s?")) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, SYNTAX);
+        }
+        return new PartitionTerm(schema.primitiveColumn(arguments).id(), transform.replaceFirst("s$", ""));
+    }
+
+    private static PartitionTerm sized(String transform, Field column, String number) {
+        if (!transform.equals("bucket") && !transform.equals("truncate")) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, SYNTAX);
+        }
+        return new PartitionTerm(column.id(), transform + "[" + Integer.parseInt(number) + "]");
+    }
+}

@@ -1,0 +1,41 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.schema.Lexer;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.record.Outcome;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a table's renames and drops mean for rows that come in an earlier schema. It lasts until the next schema. */
+public final class FormerSchemas {
+    private final TableDefinition table;
+    private final Map<Integer, Optional<Outcome.Refused>> obstacles = new HashMap<>();
+
+    FormerSchemas(TableDefinition table) {
+        this.table = table;
+    }
+
+    /** Why new rows in this schema may not be stored, if they may not. */
+    public Optional<Outcome.Refused> obstacleTo(int schemaId) {
+        return schemaId >= table.schemaId()
+                ? Optional.empty()
+                : obstacles.computeIfAbsent(
+                        schemaId, _ -> table.history().replacedName(schemaId).map(this::refusalFor));
+    }
+
+    /** Whether the same rows could have other digests in these two schemas. */
+    boolean differByADrop(int oneId, int otherId) {
+        return oneId != otherId
+                && Math.max(oneId, otherId) <= table.schemaId()
+                && table.history().dropsBetween(oneId, otherId);
+    }
+
+    private Outcome.Refused refusalFor(String name) {
+        return new Outcome.Refused(
+                ErrorCode.SCHEMA_CONFLICT,
+                "column " + Lexer.show(name) + " of " + table.name()
+                        + " was dropped after this writer was opened, and another column now has its name. The rows were not stored: open the writer again");
+    }
+}

@@ -1,0 +1,99 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.simulator.cluster.Client;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Definitions that change while calls are late, repeated or cut off. */
+class ColumnChangesTest {
+    @AutoClose
+    final Story story = new Story(Story.hasty(), 2);
+
+    @Test
+    void aReplacedColumnRefusesNewRowsEvenAfterARestart() {
+        List.of("x", "y").forEach(name -> story.await(story.client.addColumn(ORDERS, name)));
+        Client.Writer writer = story.open("job");
+        story.await(writer.append(3));
+        change(new DefinitionChange.DropColumn("x"));
+        story.await(writer.append(2));
+        story.await(story.client.addColumn(ORDERS, "x"));
+        story.restartOwner();
+
+        assertThat(refusalOf(writer.append(1))).isEqualTo(ErrorCode.SCHEMA_CONFLICT);
+        story.await(story.open("job").append(1));
+        assertThat(story.rows()).isEqualTo(6);
+    }
+
+    @Test
+    void lateCopiesDoNothingToAnotherColumnOfTheName() {
+        TableDefinition first = story.await(story.client.addColumn(ORDERS, "x")).definition();
+        var rename = new Call.ChangeTable(first, new DefinitionChange.RenameColumn("x", "y"), false);
+        var drop = new Call.ChangeTable(send(rename), new DefinitionChange.DropColumn("y"), false);
+        send(drop);
+        story.await(story.client.addColumn(ORDERS, "x"));
+        TableDefinition last = story.await(story.client.addColumn(ORDERS, "y")).definition();
+
+        assertThat(List.of(send(drop), send(rename))).containsOnly(last);
+        assertThat(last.schema().field("x").id())
+                .isGreaterThan(first.schema().field("x").id());
+    }
+
+    @Test
+    void aDropIsRefusedIfItsColumnWasRenamedOnTheWay() {
+        TableDefinition read = story.await(story.client.addColumn(ORDERS, "x")).definition();
+        change(new DefinitionChange.RenameColumn("x", "kept"));
+
+        var drop = new Call.ChangeTable(read, new DefinitionChange.DropColumn("x"), false);
+
+        assertThat(refusalOf(story.client.router().call(drop))).isEqualTo(ErrorCode.SCHEMA_CONFLICT);
+    }
+
+    @Test
+    void changesThatRaceWhileTheHomeRestartsAreEachMadeOnce() {
+        List.of("a", "b", "c").forEach(name -> story.await(story.client.addColumn(ORDERS, name)));
+        story.write(3);
+        var stuck = story.hold(story.logging(LogRecord.Installed.class));
+        var changes = Stream.of(
+                        new DefinitionChange.RenameColumn("a", "x"),
+                        new DefinitionChange.DropColumn("b"),
+                        new DefinitionChange.RenameColumn("c", "z"))
+                .map(change -> story.client.change(ORDERS, change))
+                .toList();
+        story.untilHit(stuck);
+        stuck.lift();
+        story.restartOwner();
+
+        changes.forEach(story::await);
+
+        for (int tablet = 0; tablet < 2; tablet++) {
+            assertThat(story.tablet(tablet).definition().schema().names()).containsExactly("id", "width", "x", "z");
+            assertThat(story.tablet(tablet).definition().schemaId()).isEqualTo(6);
+        }
+        assertThat(story.rows()).isEqualTo(3);
+    }
+
+    private TableDefinition change(DefinitionChange change) {
+        return story.await(story.client.change(ORDERS, change)).definition();
+    }
+
+    private TableDefinition send(Call.ChangeTable call) {
+        return story.await(story.client.router().call(call)).definition();
+    }
+
+    private ErrorCode refusalOf(CompletableFuture<?> call) {
+        story.until(call::isDone);
+        return TidewaterException.from(call.exceptionNow()).code();
+    }
+}
