@@ -31,6 +31,8 @@ public enum Scenario {
     DOUBLE("Half of the nodes carry half of the load, and the others join at once."),
     HOT_TABLET("A rising rate into one tablet, on three full-size nodes. Needs 30 GB."),
     HOT_TABLE("The same with 16 tablets."),
+    SMALL_BATCHES("The highest rate of one full-size node, in batches of one row."),
+    LARGE_BATCHES("The same in batches of 1,000 rows. Needs 30 GB."),
     MANY_TABLES("Three nodes get ever more idle tables: heap, snapshots, listings and takeovers.");
 
     private final String description;
@@ -82,6 +84,8 @@ public enum Scenario {
             case DOUBLE -> stage.doubling();
             case HOT_TABLET -> stage.hot(1);
             case HOT_TABLE -> stage.hot(16);
+            case SMALL_BATCHES -> new HighestRate(options, 1, 1000, 30).measure();
+            case LARGE_BATCHES -> new HighestRate(options, 1000, 80, 2).measure();
             case MANY_TABLES -> ManyTables.measure(options);
         };
     }
