@@ -193,12 +193,13 @@ public final class NodeServer implements AutoCloseable {
         var gateway = new Gateway(node, metrics.latencies(), threads.decoding());
         var client = new ClientLogic(gateway, threads.loop());
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
-        endpoints.add(new ConnectApi(
+        var connect = new ConnectApi(
                         gateway::serviceFor,
                         port,
                         loop -> node.relaying()
-                                .on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)))
-                .endpoint());
+                                .on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
+        endpoints.add(connect.endpoint());
+        listener.paceBy(connect::unansweredCalls);
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(
                 settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));

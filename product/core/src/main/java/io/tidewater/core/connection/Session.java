@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final Duration HOLD = Duration.ofMillis(25);
+    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Holding adds nothing to the wait of an append that has taken this long, and so nothing to the slowest. */
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
     private static final long LOOK_AT_DEADLINES_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -151,10 +154,16 @@ public final class Session {
 
     /**
      * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their
-     * acknowledgements wait for the last of them, but not beyond {@link #HOLD}: one slow log must not delay the others.
+* acknowledgements wait for the last of them, but not for long: one slow log must not delay the others
+     * (journal/decisions/speed/fewer-socket-writes.md).
      */
     private static final class Company {
+        final long lateNanos;
         int unanswered;
+
+        Company(long cameNanos) {
+            this.lateNanos = cameNanos + LATE_NANOS;
+        }
     }
 
     Session(Sessions sessions, Pipe pipe, Service service, int mostAllowedBytes) {
@@ -241,6 +250,10 @@ public final class Session {
     /** Whether closing the connection would cost its client no call. */
     public boolean isIdle() {
         return unanswered.isEmpty() && !midFrame;
+    }
+
+    int unansweredCalls() {
+        return unanswered.size();
     }
 
     /** The connection has ended, and with it every call. */
@@ -381,9 +394,10 @@ public final class Session {
         }
         begin(entry, call);
         boolean aside = bytes > FrameReader.SMALL_BYTES || isBehindAnother(call);
-        if (!aside) {
+        // Another node's appends are those of many jobs, and it holds their acknowledgements itself.
+        if (!aside && told != null) {
             if (company == null) {
-                company = new Company();
+                company = new Company(heardNanos);
             }
             entry.company = company;
             company.unanswered++;
@@ -479,7 +493,7 @@ public final class Session {
         Company others = entry.company;
         if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
             pipe.write(new Frame.Answer(entry.id, reply));
-            flushAfterHold();
+            flushAfterHold(others);
         } else {
             send(new Frame.Answer(entry.id, reply));
         }
@@ -520,9 +534,10 @@ public final class Session {
         }
     }
 
-    private void flushAfterHold() {
-        if (hold == null) {
-            hold = sessions.loop.schedule(HOLD, this::flush);
+    private void flushAfterHold(Company others) {
+        if (hold == null && !flushDue) {
+            long nanos = Math.min(HOLD_NANOS, others.lateNanos - sessions.loop.nanoTime());
+            hold = sessions.loop.schedule(Duration.ofNanos(Math.max(0, nanos)), this::flush);
         }
     }
 

@@ -74,6 +74,7 @@ public final class Sessions {
     private final IdentityHashMap<Reply.Routes, List<Route>> changesSince = new IdentityHashMap<>();
     private Reply.Routes routes;
     private boolean ticking;
+ private volatile int unansweredCalls;
 
     /** To be made and used on {@code loop}. */
     public Sessions(Port port, Scheduler loop) {
@@ -94,6 +95,11 @@ public final class Sessions {
         session.send(new Frame.Hello(port.address(), session.allowanceBytes(), routes));
         flush();
         return session;
+    }
+
+    /** As of the last tick. Any thread may ask. */
+    public int unansweredCalls() {
+        return unansweredCalls;
     }
 
     /** Runs the task on the loop, from any thread. What a batch of tasks writes to one connection leaves together. */
@@ -139,6 +145,7 @@ public final class Sessions {
     private void tick() {
         long now = loop.nanoTime();
         watched.removeIf(session -> !session.tick(now));
+        unansweredCalls = watched.stream().mapToInt(Session::unansweredCalls).sum();
         ticking = !watched.isEmpty();
         if (ticking) {
             loop.schedule(TICK, this::tick);

@@ -11,9 +11,10 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import io.tidewater.core.runtime.ManualLoop;
 
 class InboxTest {
-    private final Clock loop = new Clock();
+    private final ManualLoop loop = new ManualLoop();
     private final Inbox inbox = new Inbox(loop);
     private final List<Integer> taken = new ArrayList<>();
     private int sent;
@@ -78,46 +79,4 @@ class InboxTest {
         assertThat(taken).isEqualTo(IntStream.range(0, sent).boxed().toList());
     }
 
-    private static final class Clock implements Scheduler {
-        final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
-        long millis;
-        int wakeUps;
-
-        void advance(long by) {
-            long until = millis + by;
-            while (!tasks.isEmpty() && tasks.firstKey() <= until) {
-                millis = tasks.firstKey();
-                wakeUps++;
-                tasks.pollFirstEntry().getValue().forEach(Runnable::run);
-            }
-            millis = until;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            schedule(Duration.ZERO, task);
-        }
-
-        @Override
-        public Timer schedule(Duration delay, Runnable task) {
-            List<Runnable> due = tasks.computeIfAbsent(millis + delay.toMillis(), _ -> new ArrayList<>());
-            due.add(task);
-            return () -> due.remove(task);
-        }
-
-        @Override
-        public long nanoTime() {
-            return millis * 1_000_000;
-        }
-
-        @Override
-        public long wallMillis() {
-            return millis;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return new SplittableRandom(0);
-        }
-    }
 }

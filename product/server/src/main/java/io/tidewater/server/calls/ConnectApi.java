@@ -47,6 +47,15 @@ public final class ConnectApi {
         return Endpoint.of("GET", FramePipe.PATH, this::connect).evenWhenBusy();
     }
 
+    /** Appends included, most of which no budget counts. */
+    public long unansweredCalls() {
+        long calls = 0;
+        for (OfLoop each : byLoop.values()) {
+            calls += each.sessions.unansweredCalls();
+        }
+        return calls;
+    }
+
     private void connect(Exchange exchange) {
         String encoding =
                 exchange.parameters().only("encoding").text("encoding").orElse("cbor");

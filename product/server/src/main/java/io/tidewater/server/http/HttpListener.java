@@ -1,5 +1,7 @@
 package io.tidewater.server.http;
 
+import java.util.function.LongSupplier;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.handler.codec.TooLongFrameException;
@@ -64,6 +66,7 @@ public final class HttpListener implements AutoCloseable {
     private final List<Executor> queues = new CopyOnWriteArrayList<>();
     private @Nullable PortTls encryption;
     private volatile @Nullable Dispatch dispatch;
+ private volatile LongSupplier upgradedCalls = () -> 0;
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain requests, and keeps TLS clients waiting. */
     public HttpListener(
@@ -181,9 +184,14 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
+    /** Names what counts the calls on upgraded connections, for {@link PacedPolling}. */
+    public void paceBy(LongSupplier calls) {
+        upgradedCalls = calls;
+    }
+
     private long callsUnderWay() {
         Dispatch ready = dispatch;
-        return ready == null ? 0 : ready.callsUnderWay();
+        return ready == null ? 0 : Math.max(ready.callsUnderWay(), upgradedCalls.getAsLong());
     }
 
     private void equip(Channel accepted) {

@@ -43,9 +43,9 @@ final class PacedPolling implements IoHandler {
         if (context.canBlock() && callsUnderWay.getAsLong() >= CROWD) {
             parkNanos.accept(dueNanos - nanoTime.getAsLong());
         }
-        // All loops keep one beat, so that the protocol's thread is woken once for what they bring.
+        // Each loop has its own beat. On a shared one, what a relay sends would always just miss its owner's poll.
         long now = nanoTime.getAsLong();
-        dueNanos = now + INTERVAL_NANOS - Math.floorMod(now, INTERVAL_NANOS);
+        dueNanos = now + INTERVAL_NANOS - Math.floorMod(now - dueNanos, INTERVAL_NANOS);
         return sockets.run(context);
     }
 

@@ -1,0 +1,115 @@
+package io.tidewater.core.connection;
+
+import java.util.ArrayList;
+import io.tidewater.core.runtime.Budget;
+import io.tidewater.api.wire.Call;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.tidewater.protocol.frame.Frame;
+import java.util.List;
+import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.api.table.TableName;
+import org.junit.jupiter.api.Test;
+import io.tidewater.core.runtime.ManualLoop;
+import java.util.concurrent.TimeUnit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** When the acknowledgements of appends that came together are written to their socket. */
+class HeldAcknowledgementsTest {
+    private final ManualLoop loop = new ManualLoop();
+    private final Budget budget = new Budget(1 << 20, 100);
+    private final Sessions sessions =
+            new Sessions(new Sessions.Port("n0", new RouteFeed(), budget, budget, Runnable::run, 1 << 10), loop);
+    private final List<CompletableFuture<Reply>> appends = new ArrayList<>();
+    private final List<Long> writtenAtMillis = new ArrayList<>();
+
+    @Test
+    void theyShareAWriteAsSoonAsTheLastIsReady() {
+        arrive(3, true);
+        storeAt(100, 110, 140);
+        assertThat(writtenAtMillis).containsExactly(140L);
+    }
+
+    @Test
+    void aSlowLogDelaysTheOthersOnlyALittle() {
+        arrive(3, true);
+        storeAt(100, 110, 280);
+        assertThat(writtenAtMillis).containsExactly(150L, 280L);
+    }
+
+    @Test
+    void anAppendThatIsLateWaitsForNobody() {
+        arrive(3, true);
+        storeAt(190, 230, 240);
+        assertThat(writtenAtMillis).containsExactly(200L, 230L, 240L);
+    }
+
+    @Test
+    void aRelayIsNotKeptWaitingAsWell() {
+        arrive(2, false);
+        storeAt(100, 110);
+        assertThat(writtenAtMillis).containsExactly(100L, 110L);
+    }
+
+    @Test
+    void appendsThatNoBudgetCountsStillShowThatTheNodeIsCrowded() {
+        arrive(2, true);
+        passUntil(60);
+        assertThat(budget.calls()).isZero();
+        assertThat(sessions.unansweredCalls()).isEqualTo(2);
+
+        storeAt(100, 110);
+        passUntil(170);
+        assertThat(sessions.unansweredCalls()).isZero();
+    }
+
+    private void arrive(int count, boolean fromAJob) {
+        var ends = new Ends();
+        Session session = sessions.open(ends, ends, fromAJob);
+        writtenAtMillis.clear();
+        session.beginRead();
+        session.receive(new Frame.Bind(
+                0, new Call.Append(new TableName("a", "b"), "id", 0, "s", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0])));
+        for (int id = 1; id <= count; id++) {
+            session.receive(new Frame.Append(id, 0, id, 0, null, new byte[1]));
+        }
+        session.endRead(false);
+    }
+
+    private void storeAt(int... millis) {
+        for (int i = 0; i < millis.length; i++) {
+            passUntil(millis[i]);
+            appends.get(i).complete(new Reply.Appended(i));
+            loop.advance(0);
+        }
+    }
+
+    private void passUntil(int millis) {
+        loop.advance(millis - loop.millis);
+    }
+
+    private final class Ends implements Pipe, Service {
+        @Override
+        public void write(Frame frame) {}
+
+        @Override
+        public void flush() {
+            writtenAtMillis.add(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime()));
+        }
+
+        @Override
+        public void close() {}
+
+        @Override
+        public void check(Call<?> call) {}
+
+        @Override
+        public CompletableFuture<? extends Reply> answer(Call<?> call) {
+            appends.add(new CompletableFuture<>());
+            return appends.getLast();
+        }
+    }
+}
