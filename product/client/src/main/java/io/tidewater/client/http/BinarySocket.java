@@ -28,16 +28,17 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     private static final int LONGEST_SHORT = 125;
     private static final int TWO_BYTES_FOLLOW = 126;
 
-    /** Keeps the length within two bytes, and what is held for one message small. */
-    private static final int MESSAGE_BYTES = 32 << 10;
-
-    /** Room before a message for its longest header. */
+/** Room before a message for its longest header. */
     private static final int HEADROOM = 8;
+
+    /** With its header, a full message is two whole TLS records. */
+    private static final int MESSAGE_BYTES = (32 << 10) - HEADROOM;
 
     private final boolean atNode;
     private @Nullable ChannelHandlerContext context;
     private @Nullable ByteBuf gathered;
-    private boolean ended;
+    private int lastMessageBytes;
+ private boolean ended;
     private boolean midMessage;
 
     // The WebSocket frame that is being read.
@@ -96,7 +97,8 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     protected final void put(byte[] bytes) {
         for (int at = 0; at < bytes.length && !ended; ) {
             if (gathered == null) {
-                gathered = newMessage(Math.min(MESSAGE_BYTES, bytes.length - at));
+                // Growing a buffer copies it.
+ gathered = newMessage(Math.min(MESSAGE_BYTES, Math.max(2 * lastMessageBytes, bytes.length - at)));
             }
             int count = Math.min(bytes.length - at, MESSAGE_BYTES - gathered.readableBytes());
             gathered.writeBytes(bytes, at, count);
@@ -216,7 +218,8 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         ByteBuf message = gathered;
         gathered = null;
         if (message != null) {
-            send(BINARY, message);
+            lastMessageBytes = message.readableBytes();
+send(BINARY, message);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.client.link;
 
+import java.util.Objects;
+
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
@@ -23,6 +25,25 @@ final class Credits {
             int schemaId,
             RowFormat format,
             Call.Append.@Nullable Purpose purpose) {
+        // A record's own are slow until the JVM has fully compiled them, and would read every string.
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return object instanceof Key other
+                    && token == other.token
+                    && tablet == other.tablet
+                    && schemaId == other.schemaId
+                    && format == other.format
+                    && purpose == other.purpose
+                    && Objects.equals(tableId, other.tableId)
+                    && Objects.equals(stream, other.stream)
+                    && Objects.equals(table, other.table);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * Objects.hashCode(tableId) + Objects.hashCode(stream);
+        }
+
         Key in(RowFormat other) {
             return new Key(table, tableId, tablet, stream, token, schemaId, other, purpose);
         }

@@ -32,7 +32,8 @@ final class PassedCalls {
     private final Transport transport;
     private final Duration patience;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private boolean ticking;
+    private int begun;
+ private boolean ticking;
 
     private static final class Peer {
         final String address;
@@ -63,12 +64,24 @@ final class PassedCalls {
         private final long position;
         private final boolean timed;
         private final long beganNanos = loop.nanoTime();
+ private final int number = begun++;
 
         private Passed(Peer peer, long position, boolean timed, Sender sender) {
             this.peer = peer;
             this.position = position;
             this.timed = timed;
             this.sender = sender;
+        }
+
+        /** Calls that follow each other then lie side by side in a set, and the JVM need not make a hash up. */
+        @Override
+        public int hashCode() {
+            return number;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return this == other;
         }
 
         String owner() {

@@ -215,19 +215,15 @@ public final class FrameCodec {
 
     private static void encodeAppend(Frame.Append append, Consumer<byte[]> out) {
         String cursor = append.cursor();
-        ByteBuffer text;
-        try {
-            text = cursor == null
-                    ? ByteBuffer.wrap(NOTHING)
-                    : UTF_8.newEncoder().encode(CharBuffer.wrap(cursor));
-        } catch (CharacterCodingException halfAPair) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cursor is not valid Unicode", halfAPair);
+byte[] text = cursor == null ? NOTHING : cursor.getBytes(UTF_8);
+        if (cursor != null && !cursor.equals(new String(text, UTF_8))) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cursor is not valid Unicode");
         }
-        out.accept(start(APPEND, append.id(), APPEND_BYTES + text.remaining(), append.rows().length)
+        out.accept(start(APPEND, append.id(), APPEND_BYTES + text.length, append.rows().length)
                 .putShort((short) append.stream())
                 .putLong(append.offset())
                 .putLong(append.sequence())
-                .putInt(cursor == null ? -1 : text.remaining())
+                .putInt(cursor == null ? -1 : text.length)
                 .put(text)
                 .array());
         out.accept(append.rows());

@@ -1,5 +1,7 @@
 package io.tidewater.protocol.frame;
 
+import java.util.Arrays;
+
 import static io.tidewater.protocol.frame.FrameCodec.APPEND_BYTES;
 import static io.tidewater.protocol.frame.FrameCodec.HEADER_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -152,20 +154,13 @@ public final class FrameReader {
     }
 
     private Frame appendOf(byte[] rows) {
-        try {
-            String text = cursor == null
-                    ? null
-                    : UTF_8.newDecoder().decode(ByteBuffer.wrap(cursor)).toString();
-            return new Frame.Append(
-                    id,
-                    fields.getChar(0),
-                    fields.getLong(Short.BYTES),
-                    fields.getLong(Short.BYTES + Long.BYTES),
-                    text,
-                    rows);
-        } catch (CharacterCodingException notText) {
+String text = cursor == null ? null : new String(cursor, UTF_8);
+        // A decoder that reports faults costs more than a small batch's rows do.
+        if (text != null && !Arrays.equals(text.getBytes(UTF_8), cursor)) {
             return new Frame.Invalid(id, false, Reply.Failure.of(ErrorCode.BAD_REQUEST, "cursor is not valid UTF-8"));
         }
+        return new Frame.Append(
+                id, fields.getChar(0), fields.getLong(Short.BYTES), fields.getLong(Short.BYTES + Long.BYTES), text, rows);
     }
 
     private void require(boolean holds, String otherwise) {
