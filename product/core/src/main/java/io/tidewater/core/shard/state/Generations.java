@@ -19,7 +19,7 @@ public final class Generations {
     private static final class Unmerged {
         final long openedAtMillis;
         final List<PackRange> packed = new ArrayList<>();
-        final List<LoggedRows> logged = new ArrayList<>();
+        final LoggedBatches logged = new LoggedBatches();
         long rows;
         long bytes;
 
@@ -51,10 +51,10 @@ public final class Generations {
             var restored = new Unmerged(generation.openedAtMillis());
             restored.rows = generation.rows();
             restored.bytes = generation.bytes();
-            restored.logged.addAll(generation.logged());
+            generation.logged().forEach(rows -> restored.logged.add(rows.position(), rows.schemaId(), rows.batch()));
             generation.packed().forEach(range -> restored.packed.add(holdings.use(range)));
             unmerged.add(restored);
-            account(restored.bytes, sizeOf(restored.logged));
+            account(restored.bytes, restored.logged.sizeBytes());
         }
     }
 
@@ -106,18 +106,17 @@ public final class Generations {
     boolean lacksRows() {
         return !unmerged.isEmpty()
                 && unmerged.stream()
-                        .anyMatch(generation -> !generation.logged.isEmpty()
-                                && generation.logged.getFirst().leftOut());
+                        .map(generation -> generation.logged.view()).anyMatch(logged -> !logged.isEmpty() && logged.getFirst().leftOut());
     }
 
     /** See {@link Reconciler}. */
     void forgetMissingRows() {
         for (Unmerged generation : unmerged) {
-            while (!generation.logged.isEmpty() && generation.logged.getFirst().leftOut()) {
-                LoggedRows missing = generation.logged.removeFirst();
-                generation.rows -= missing.rowCount();
-                account(0, -missing.sizeBytes());
-            }
+generation.rows -= generation.logged.view().stream()
+                    .takeWhile(LoggedRows::leftOut)
+                    .mapToLong(LoggedRows::rowCount)
+                    .sum();
+            account(0, -generation.logged.removeWhile(LoggedRows::leftOut));
         }
     }
 
@@ -132,14 +131,16 @@ public final class Generations {
                     generation.bytes,
                     generation.openedAtMillis,
                     List.copyOf(generation.packed),
-                    List.copyOf(generation.logged)));
+                    generation.logged.view()));
         }
         return copies;
     }
 
-    void add(LoggedRows batch, int rows, long atMillis) {
-        grow(rows, batch.sizeBytes(), atMillis).logged.add(batch);
-        account(batch.sizeBytes(), batch.sizeBytes());
+/** Adds a batch of the log object at this position. */
+    void add(LogRecord.Append append, long position, long atMillis) {
+        int size = append.batch().length;
+        grow(append.rows(), size, atMillis).logged.add(position, append.schemaId(), holdings.keep(append.batch()));
+        account(size, size);
     }
 
     void add(LogRecord.Uploaded batch, long atMillis) {
@@ -203,9 +204,7 @@ public final class Generations {
             }
         }
         generation.packed.add(place, holdings.use(range));
-        long before = sizeOf(generation.logged);
-        generation.logged.removeIf(batch -> batch.position() <= pack.through());
-        account(0, sizeOf(generation.logged) - before);
+account(0, -generation.logged.removeWhile(batch -> batch.position() <= pack.through()));
     }
 
     /** Forgets generations that the base table holds although this log has lost their merges. See {@link Reconciler}. */
@@ -235,7 +234,7 @@ public final class Generations {
     private void release(List<Unmerged> generations) {
         for (Unmerged generation : generations) {
             generation.packed.forEach(holdings::release);
-            account(-generation.bytes, -sizeOf(generation.logged));
+            account(-generation.bytes, -generation.logged.sizeBytes());
         }
         generations.clear();
         filling = null;
@@ -260,11 +259,5 @@ public final class Generations {
         holdings.account(moreBytes, moreLoggedBytes);
     }
 
-    private static long sizeOf(List<LoggedRows> batches) {
-        long size = 0;
-        for (LoggedRows batch : batches) {
-            size += batch.sizeBytes();
-        }
-        return size;
-    }
+    
 }

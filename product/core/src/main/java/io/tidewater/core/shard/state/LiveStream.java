@@ -19,7 +19,12 @@ final class LiveStream {
     private long savedSequence;
     private @Nullable String cursor;
     private int cursorLength;
-    private @Nullable LastBatch lastBatch;
+    // The last batch that had rows, if it is known. As an object, it would live just long enough to be copied.
+    private int lastRows;
+    private int lastSchemaId;
+    private long hashOfAll;
+    private long hashOfFirstRow;
+    private long hashOfLastRow;
 
     LiveStream(StreamEntry saved) {
         name = saved.name();
@@ -29,11 +34,17 @@ final class LiveStream {
         epoch = saved.epoch();
         nextOffset = saved.nextOffset();
         saveCursor(saved.cursor(), saved.savedAt());
-        lastBatch = saved.lastBatch();
+        LastBatch last = saved.lastBatch();
+        if (last != null) {
+            saveBatch(last.rows(), last.schemaId(), last.digest());
+        }
     }
 
     /** A copy, which other threads may read. */
     StreamEntry entry() {
+        LastBatch lastBatch = lastRows == 0
+                ? null
+                : new LastBatch(lastRows, lastSchemaId, new SavedDigest(hashOfAll, hashOfFirstRow, hashOfLastRow));
         return new StreamEntry(name, writer, token, epoch, nextOffset, savedAt(), cursor, lastBatch);
     }
 
@@ -65,8 +76,17 @@ final class LiveStream {
             saveCursor(append.cursor(), place);
         }
         if (append.rows() != 0) {
-            SavedDigest digest = append.digest();
-            lastBatch = digest == null ? null : new LastBatch(append.rows(), append.schemaId(), digest);
+            saveBatch(append.rows(), append.schemaId(), append.digest());
+        }
+    }
+
+    private void saveBatch(int rows, int schemaId, @Nullable SavedDigest digest) {
+        lastRows = digest == null ? 0 : rows;
+        if (digest != null) {
+            lastSchemaId = schemaId;
+            hashOfAll = digest.all();
+            hashOfFirstRow = digest.firstRow();
+            hashOfLastRow = digest.lastRow();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.state;
 
+
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
@@ -201,11 +202,7 @@ public final class Manifest implements LogState {
                         append.batch().length,
                         tablet,
                         () -> tablet.generations()
-                                .add(
-                                        new Generation.LoggedRows(
-                                                position, append.schemaId(), holdings.keep(append.batch())),
-                                        append.rows(),
-                                        writtenAtMillis));
+                                .add(append, position, writtenAtMillis));
             }
             case LogRecord.Uploaded uploaded -> {
                 return append(uploaded.append(), uploaded.batchBytes(), tablet, () -> {
