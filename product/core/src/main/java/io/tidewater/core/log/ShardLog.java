@@ -1,5 +1,7 @@
 package io.tidewater.core.log;
 
+import io.tidewater.core.runtime.Completion;
+
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -51,7 +53,15 @@ public final class ShardLog {
     }
 
     /** A record, or without one a request for proof of ownership. */
-    private record Entry(@Nullable LogRecord record, Pace pace, long bytes, CompletableFuture<Outcome> outcome) {}
+    private record Entry(@Nullable LogRecord record, Pace pace, long bytes, Completion<Outcome> outcome) {}
+
+    /** The entries of one object. {@code answered} ends when they all have. */
+    private record Batch(List<Entry> entries, long bytes, CompletableFuture<Void> answered) {
+        @Nullable
+        LogRecord first() {
+            return entries.getFirst().record();
+        }
+    }
 
     private final LogState state;
     private final Environment env;
@@ -63,8 +73,8 @@ public final class ShardLog {
     /** Sent before those: see {@link #passesRows}. */
     private final Deque<Entry> ahead = new ArrayDeque<>();
 
-    /** The entries of each object that has been sent and has not counted, oldest first. */
-    private final Deque<List<Entry>> sending = new ArrayDeque<>();
+    /** What has been sent and has not counted, oldest first. */
+ private final Deque<Batch> sending = new ArrayDeque<>();
 
     private final CompletableFuture<Void> closed = Futures.pending();
     private final List<Runnable> afterEachObject = new ArrayList<>();
@@ -108,6 +118,11 @@ public final class ShardLog {
         return enqueue(record, pace);
     }
 
+    /** The same without a future. If {@code outcome} throws, the log closes. */
+    public void submit(LogRecord record, Pace pace, Completion<Outcome> outcome) {
+        enqueue(record, pace, outcome);
+    }
+
     /** Like {@link #submit}, but a record that is refused fails the future. */
     public CompletableFuture<Void> commit(LogRecord record, Pace pace) {
         return submit(record, pace).thenAccept(outcome -> {
@@ -138,7 +153,7 @@ public final class ShardLog {
             return barrier(Pace.GATHER);
         }
         if (!sending.isEmpty()) {
-            return sending.getLast().getLast().outcome().thenCompose(_ -> confirm(proof));
+            return sending.getLast().answered().thenCompose(_ -> confirm(proof));
         }
         return segment.endsBefore(state.keyAt(nextUnsent()))
                 .thenCompose(isLast ->
@@ -162,14 +177,17 @@ public final class ShardLog {
         CompletableFuture<Outcome> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         ahead.addFirst(ahead.removeLast());
         sending.stream()
-                .flatMap(List::stream)
-                .filter(entry -> entry.record() instanceof LogRecord.OfTablet rows
-                        && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)
-                        && rows.tablet().index() == tablet.index()
-                        && rows.tablet().table().equals(tablet.table()))
+.filter(batch -> batch.entries().stream().anyMatch(entry -> addsRowsTo(tablet, entry.record())))
                 .reduce((_, later) -> later)
-                .ifPresentOrElse(rows -> rows.outcome().thenRun(rowsAreFinal), rowsAreFinal);
+                .ifPresentOrElse(batch -> batch.answered().thenRun(rowsAreFinal), rowsAreFinal);
         return sealed;
+    }
+
+    private static boolean addsRowsTo(TabletRef tablet, @Nullable LogRecord record) {
+        return record instanceof LogRecord.OfTablet rows
+                && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)
+                && rows.tablet().index() == tablet.index()
+                && rows.tablet().table().equals(tablet.table());
     }
 
     /** Writes what is waiting, then the fence, and closes. */
@@ -213,7 +231,7 @@ public final class ShardLog {
         whyClosed = why;
         segment.stop();
         var abandoned = new ArrayList<Entry>();
-        sending.forEach(abandoned::addAll);
+        sending.forEach(batch -> abandoned.addAll(batch.entries()));
         abandoned.addAll(ahead);
         abandoned.addAll(waiting);
         ahead.clear();
@@ -221,7 +239,8 @@ public final class ShardLog {
         hold(-heldBytes);
         closed.complete(null);
         TidewaterException moved = moved();
-        abandoned.forEach(entry -> entry.outcome().completeExceptionally(moved));
+        abandoned.forEach(entry -> entry.outcome().fail(moved));
+ sending.forEach(batch -> batch.answered().completeExceptionally(moved));
     }
 
     public String whyClosed() {
@@ -283,29 +302,30 @@ public final class ShardLog {
 
     /** The size of the largest object in flight, or else of the last. */
     public long writeBytes() {
-        return sending.stream().mapToLong(ShardLog::sizeOf).reduce(lastWriteBytes, Math::max);
+        return sending.stream().mapToLong(Batch::bytes).reduce(lastWriteBytes, Math::max);
     }
 
-    private static long sizeOf(List<Entry> batch) {
-        return batch.stream().mapToLong(Entry::bytes).sum();
-    }
+    
 
     public TidewaterException moved() {
         return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + state.shard());
     }
 
     private CompletableFuture<Outcome> enqueue(@Nullable LogRecord record, Pace pace) {
+        return Completion.of(outcome -> enqueue(record, pace, outcome));
+    }
+
+    private void enqueue(@Nullable LogRecord record, Pace pace, Completion<Outcome> outcome) {
         if (!isOpen()) {
-            return Futures.failed(moved());
+            outcome.fail(moved());
+            return;
         }
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
-        var entry = new Entry(record, pace, bytes, Futures.pending());
-        (passesRows(record) ? ahead : waiting).add(entry);
+        (passesRows(record) ? ahead : waiting).add(new Entry(record, pace, bytes, outcome));
         waitingBytes += bytes;
         hold(bytes);
         urgent += pace == Pace.NOW ? 1 : 0;
         arrangeFlush();
-        return entry.outcome();
     }
 
     /**
@@ -389,13 +409,13 @@ public final class ShardLog {
         arrangeFlush();
     }
 
-    private void send(List<Entry> batch) {
+    private void send(Batch batch) {
         sentNanos = env.loop().nanoTime();
         nextSendNanos = sentNanos + gather.get().toNanos();
         List<LogRecord> records =
-                batch.stream().map(Entry::record).filter(Objects::nonNull).toList();
+                batch.entries().stream().map(Entry::record).filter(Objects::nonNull).toList();
         segment.send(
-                batch.getFirst().record() instanceof LogRecord.Claim
+                batch.first() instanceof LogRecord.Claim
                         ? objectAt(nextUnsent(), state.epoch() + 1, records)
                                 .linkingTo(state.folder().bucket())
                         : objectAt(nextUnsent(), state.epoch(), records));
@@ -422,7 +442,7 @@ public final class ShardLog {
     }
 
     /** A fence goes alone, and is always last in the queue. */
-    private List<Entry> takeBatch() {
+    private Batch takeBatch() {
         var batch = new ArrayList<Entry>(waiting.size());
         long bytes = 0;
         do {
@@ -433,8 +453,7 @@ public final class ShardLog {
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
         } while (next() != null && bytes < MAX_OBJECT_BYTES && !isFenceNext());
         lastWriteBytes = bytes;
-        return batch;
-    }
+        return new Batch(batch, bytes, Futures.pending()); }
 
     private List<Outcome> apply(LogObject object) {
         List<Outcome> outcomes = state.apply(object);
@@ -449,14 +468,15 @@ public final class ShardLog {
         public void counted(LogObject object, Duration took) {
             writesSinceLate = took.compareTo(LATE) >= 0 ? 0 : writesSinceLate + 1;
             Iterator<Outcome> outcomes = apply(object).iterator();
-            List<Entry> stored = sending.remove();
+            Batch stored = sending.remove();
             cancelWakeUp();
             afterEachObject.forEach(Runnable::run);
-            for (Entry entry : stored) {
-                hold(-entry.bytes());
-                entry.outcome().complete(entry.record() == null ? Outcome.DONE : outcomes.next());
+            hold(-stored.bytes());
+            for (Entry entry : stored.entries()) {
+                entry.outcome().succeed(entry.record() == null ? Outcome.DONE : outcomes.next());
             }
-            if (stored.getFirst().record() instanceof LogRecord.Fence) {
+            stored.answered().complete(null);
+            if (stored.first() instanceof LogRecord.Fence) {
                 close("its log has ended");
             }
             arrangeFlush();

@@ -1,5 +1,7 @@
 package io.tidewater.core.node;
 
+import io.tidewater.core.runtime.Completion;
+
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -74,19 +76,23 @@ final class ShardRouter {
     }
 
     private void serve(Shard shard, Arrival arrival) {
+var ending = new Completion<Reply>() {
+            @Override
+            public void succeed(Reply reply) {
+                arrival.sender().answer(reply);
+            }
+
+            @Override
+            public void fail(Throwable why) {
+                ShardRouter.this.fail(arrival, why);
+            }
+        };
         try {
-            CompletableFuture<Reply> served = switch (arrival) {
-                case Ask ask -> shard.credit(ask);
-                case Delivery append -> shard.append(append);
-                case Request request -> shard.serve(request);
-            };
-            served.whenComplete((reply, failure) -> {
-                if (failure == null) {
-                    arrival.sender().answer(reply);
-                } else {
-                    fail(arrival, failure);
-                }
-            });
+            switch (arrival) {
+                case Delivery append -> shard.append(append, ending);
+                case Ask ask -> ending.follow(shard.credit(ask));
+                case Request request -> ending.follow(shard.serve(request));
+            }
         } catch (RuntimeException | Error e) {
             // As in any later stage of the call, it fails alone and does not stop the loop.
             fail(arrival, e);

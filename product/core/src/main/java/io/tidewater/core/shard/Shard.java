@@ -1,5 +1,7 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.runtime.Completion;
+
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -174,11 +176,13 @@ public final class Shard {
     }
 
     /** The same for an append. A tablet that is here and has the append's schema cannot be behind its home. */
-    public CompletableFuture<Reply> append(Delivery append) {
+public void append(Delivery append, Completion<Reply> reply) {
         Tablet atHand = streams.tabletAtHand(append);
-        return atHand != null
-                ? streams.append(append, atHand)
-                : reinstaller.before(append.call(), () -> streams.append(append, null));
+        if (atHand != null) {
+            streams.append(append, atHand, reply);
+        } else {
+            reply.follow(reinstaller.before(append.call(), () -> Completion.of(rest -> streams.append(append, null, rest))));
+        }
     }
 
     /** Completes once memory has been set aside for an append. */

@@ -1,5 +1,7 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.runtime.Completion;
+
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -65,6 +67,7 @@ final class StreamCalls {
         this.opens = new Opens(context, lookup);
         this.rowsCounted = context.manifest().rowsAdded();
         context.log().onApplied(schemas::forgetDropped);
+context.log().onApplied(this::countNewRows);
     }
 
     /** @param abandoned completes, on any thread, if the caller goes away */
@@ -114,37 +117,48 @@ final class StreamCalls {
     }
 
     /** @param atHand from {@link #tabletAtHand} */
-    CompletableFuture<Reply> append(Delivery append, @Nullable Tablet atHand) {
+void append(Delivery append, @Nullable Tablet atHand, Completion<Reply> reply) {
         Call.Append call = append.call();
         boolean credited = admission.arrived(call, append.position(), append.bytes());
-        return atHand != null
-                ? admit(append, credited, atHand)
-                : lookup.expected(RowChecker.refOf(call), tablet -> hasSchemaOf(call, tablet))
-                        .thenCompose(tablet -> admit(append, credited, tablet));
+        if (atHand != null) {
+            admit(append, credited, atHand, reply);
+        } else {
+            reply.after(
+                    lookup.expected(RowChecker.refOf(call), tablet -> hasSchemaOf(call, tablet)),
+                    tablet -> admit(append, credited, tablet, reply));
+        }
     }
 
     private static boolean hasSchemaOf(Call.Append call, Tablet tablet) {
         return call.schemaId() <= tablet.definition().schemaId();
     }
 
-    private CompletableFuture<Reply> admit(Delivery append, boolean credited, Tablet tablet) {
+private void admit(Delivery append, boolean credited, Tablet tablet, Completion<Reply> reply) {
         CompletableFuture<Reply> wait =
                 credited ? null : admission.enter(append.call(), append.bytes(), tablet, append.sender());
-        return wait == null
-                ? take(append.call(), append.checked(), tablet)
-                : wait.thenCompose(outcome -> outcome instanceof Reply.Failure
-                        ? Futures.completed(outcome)
-                        : take(append.call(), append.checked(), tablet));
+        if (wait == null) {
+            take(append.call(), append.checked(), tablet, reply);
+        } else {
+            reply.after(wait, outcome -> {
+                if (outcome instanceof Reply.Failure) {
+                    reply.succeed(outcome);
+                } else {
+                    take(append.call(), append.checked(), tablet, reply);
+                }
+            });
+        }
     }
 
-    private CompletableFuture<Reply> take(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet) {
+    private void take(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet, Completion<Reply> reply) {
         boolean holds = checked != null
                 && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
         LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
         // A batch stays behind its stream's earlier ones, wherever they are.
-        return record == null || decodeQueue.holdsStreamOf(call)
-                ? appendSlowly(call, tablet)
-                : log(call, record, tablet);
+        if (record == null || decodeQueue.holdsStreamOf(call)) {
+            reply.follow(appendSlowly(call, tablet));
+        } else {
+            log(call, record, tablet, reply);
+        }
     }
 
     private LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {
@@ -168,30 +182,39 @@ final class StreamCalls {
             return context.env()
                     .offload(() -> checker.checkInFull(call, known))
                     .whenComplete((_, _) -> decodeQueue.endTurnSoon())
-                    .thenCompose(record -> log(call, record, tablet));
+                    .thenCompose(record -> Completion.<Reply>of(reply -> log(call, record, tablet, reply)));
         });
     }
 
-    private CompletableFuture<Reply> log(Call.Append call, LogRecord.Append sent, Tablet tablet) {
+private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
         if (call.purpose() == Call.Append.Purpose.PART) {
             Optional<Outcome.Refused> outdated = tablet.formerSchemas().obstacleTo(sent.schemaId());
             if (outdated.isPresent()) {
-                return Futures.completed(Replies.of(outdated.get()));
+                reply.succeed(Replies.of(outdated.get())); return;
             }
-            return stager.stage(sent, tablet)
+            reply.follow(stager.stage(sent, tablet)
                     .thenApply(outcome ->
-                            outcome instanceof Outcome.Done ? new Reply.Appended(sent.rows()) : Replies.of(outcome));
+                            outcome instanceof Outcome.Done ? new Reply.Appended(sent.rows()) : Replies.of(outcome)));
+            return;
         }
         LogRecord.Append record =
                 sent.commit() ? sent : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
-        return batches.submit(record, tablet).thenApply(outcome -> {
-            if (!(outcome instanceof Outcome.Done)) {
-                return Replies.of(outcome);
+        batches.submit(record, tablet, new Completion<>() {
+            @Override
+            public void succeed(Outcome outcome) {
+                if (outcome instanceof Outcome.Done) {
+                    context.counters().increment(Counters.Count.APPENDS);
+                    mergeTrigger.checkSize(tablet);
+                    reply.succeed(new Reply.Appended(record.offset() + record.rows()));
+                } else {
+                    reply.succeed(Replies.of(outcome));
+                }
             }
-            context.counters().increment(Counters.Count.APPENDS);
-            countNewRows();
-            mergeTrigger.checkSize(tablet);
-            return new Reply.Appended(record.offset() + record.rows());
+
+            @Override
+            public void fail(Throwable why) {
+                reply.fail(why);
+            }
         });
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.core.shard.ingest;
 
+import io.tidewater.core.runtime.Completion;
+
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
@@ -56,15 +58,20 @@ public final class LargeBatches {
         this.leastBytes = Math.min(LEAST_BYTES, context.settings().mergeBytes() / 2);
     }
 
-    /** Gives the append's outcome once it is stored, in the log or beside it. */
-    public CompletableFuture<Outcome> submit(LogRecord.Append append, Tablet tablet) {
+/** Tells the append's outcome once it is stored, in the log or beside it. */
+    public void submit(LogRecord.Append append, Tablet tablet, Completion<Outcome> outcome) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
-        var key = new StreamKey(tablet.ref(), append.stream());
         // A job waits for its commit, as it does for a seal.
         ShardLog.Pace pace = append.commit() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
-        if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
-            return context.log().submit(append, pace);
+        if (large || (!turns.isEmpty() && turns.containsKey(new StreamKey(tablet.ref(), append.stream())))) {
+            outcome.follow(submitInTurn(append, tablet, pace, large));
+        } else {
+            context.log().submit(append, pace, outcome);
         }
+    }
+
+    private CompletableFuture<Outcome> submitInTurn(LogRecord.Append append, Tablet tablet, ShardLog.Pace pace, boolean large) {
+        var key = new StreamKey(tablet.ref(), append.stream());
         CompletableFuture<Void> submitted = Futures.pending();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
         submitted.thenRun(() -> turns.remove(key, submitted));
