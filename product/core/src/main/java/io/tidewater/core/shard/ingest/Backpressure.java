@@ -23,7 +23,10 @@ public final class Backpressure {
         this.memory = memory;
         this.mergeTrigger = mergeTrigger;
         report(context.manifest().tablets());
-        context.log().onApplied(() -> report(context.manifest().lastChanged()));
+        context.log().onApplied(() -> {
+report(context.manifest().lastChanged());
+report(context.manifest().lastGrown());
+});
         context.log().onHeldBytes(memory::queued);
     }
 

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * The tablets that one chore must look at: those that the log has changed, and those whose time has come. So a round costs
- * nothing for a tablet that is idle or only waiting, however many of those a shard has.
+ * nothing for a tablet that is idle or only waiting, however many of those a shard has. More rows in an open generation are no change.
  */
 public final class Agenda {
     /** Asks for another look in the next round. */

@@ -1,6 +1,7 @@
 package io.tidewater.core.shard.state;
 
 
+
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
@@ -59,6 +60,7 @@ public final class Manifest implements LogState {
     private final PackReferences holdings;
     private final UploadLedger ledger;
     private final List<Tablet> lastChanged = new ArrayList<>();
+ private final List<Tablet> lastGrown = new ArrayList<>();
     private Chain chain;
     private long position;
     private long epoch;
@@ -162,8 +164,8 @@ public final class Manifest implements LogState {
                 if (tablet == null) {
                     return noSuchTable(ofTablet.tablet());
                 }
-                lastChanged.add(tablet);
-                long before = tablet.writerBytes();
+                (onlyGrows(record, tablet) ? lastGrown : lastChanged).add(tablet);
+ long before = tablet.writerBytes();
                 Outcome outcome = apply(ofTablet, tablet);
                 writerBytes += tablet.writerBytes() - before;
                 return outcome;
@@ -535,7 +537,16 @@ public final class Manifest implements LogState {
         return Collections.unmodifiableCollection(tablets.values());
     }
 
-    /** The tablets that the last object added, removed or had a record of, some more than once. A pack changes none. */
+    /** The tablets whose open generation had rows already, once for each stream's batch that the last object had for them. */
+    public List<Tablet> lastGrown() {
+        return Collections.unmodifiableList(lastGrown);
+    }
+
+    private static boolean onlyGrows(LogRecord record, Tablet tablet) {
+        return record instanceof LogRecord.Append append && !append.commit() && tablet.generations().openBytes() > 0;
+    }
+
+    /** The tablets that it added, removed or had any other record of, some more than once. A pack changes none. */
     public List<Tablet> lastChanged() {
         return Collections.unmodifiableList(lastChanged);
     }

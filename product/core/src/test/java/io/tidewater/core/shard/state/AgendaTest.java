@@ -1,5 +1,7 @@
 package io.tidewater.core.shard.state;
 
+import java.util.function.LongConsumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.schema.Schema;
@@ -42,6 +44,26 @@ class AgendaTest {
 
         assertThat(round(1, Map.of())).containsExactly("a", "c");
         assertThat(round(2, Map.of())).isEmpty();
+    }
+
+    @Test
+    void onlyTheFirstRowsOfAGenerationBringALook() {
+        create("a");
+        var tablet = new TabletRef(name("a"), "a", 0);
+        log(new LogRecord.Open(tablet, "job", "writer", 0, false));
+        round(0, Map.of());
+        LongConsumer append = offset -> log(new LogRecord.Append(tablet, "job", 1, offset, 0, 0, null, 1, new byte[] {1, 1, 1}, null));
+
+        append.accept(0);
+        assertThat(round(1, Map.of())).containsExactly("a");
+        append.accept(1);
+        assertThat(round(2, Map.of())).isEmpty();
+        seal("a");
+        round(3, Map.of());
+        append.accept(2);
+
+        assertThat(round(4, Map.of())).containsExactly("a");
+        assertThat(manifest.rowsAdded()).isEqualTo(3);
     }
 
     @Test
