@@ -194,10 +194,9 @@ public final class NodeServer implements AutoCloseable {
         var client = new ClientLogic(gateway, threads.loop());
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
         var connect = new ConnectApi(
-                        gateway::serviceFor,
-                        port,
-                        loop -> node.relaying()
-                                .on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
+                gateway::serviceFor,
+                port,
+                loop -> node.relaying().on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
         endpoints.add(connect.endpoint());
         listener.paceBy(connect::unansweredCalls);
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());

@@ -1,38 +1,38 @@
 package io.tidewater.bench.trouble;
 
-import io.tidewater.bench.load.Access;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.tidewater.api.rows.BatchCodec;
-import io.tidewater.bench.BenchOptions;
-import io.tidewater.cluster.ClusterOptions;
-import java.util.concurrent.CompletableFuture;
-import io.tidewater.bench.Deployment;
-import io.tidewater.cluster.Directories;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.tidewater.api.time.Futures;
-import java.util.HashMap;
-import io.tidewater.client.http.HttpTransport;
-import java.io.IOException;
-import io.tidewater.bench.load.InFlight;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.tidewater.cluster.LocalCluster;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.tidewater.cluster.Member;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.tidewater.bench.plan.Plan;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Wire;
+import io.tidewater.bench.BenchOptions;
+import io.tidewater.bench.Deployment;
 import io.tidewater.bench.data.RowMaker;
 import io.tidewater.bench.history.RunClock;
-import io.tidewater.api.scan.ScanRequest;
-import java.util.stream.Stream;
-import io.tidewater.api.table.TableName;
-import io.tidewater.client.Tidewater;
-import io.tidewater.api.wire.Wire;
+import io.tidewater.bench.load.Access;
+import io.tidewater.bench.load.InFlight;
+import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.workload.WorkloadFile;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.http.HttpTransport;
+import io.tidewater.cluster.ClusterOptions;
+import io.tidewater.cluster.Directories;
+import io.tidewater.cluster.LocalCluster;
+import io.tidewater.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Has one full-size node store the main load's rows as fast as it can, in batches of one size, and counts them afterwards. */
 final class HighestRate {
@@ -62,7 +62,8 @@ final class HighestRate {
 
     ObjectNode measure() throws IOException, InterruptedException {
         int cores = Objects.requireNonNullElse(
-                options.nodeCores(), Math.min(BenchOptions.DEFAULT_NODE_CORES, options.cpus().size() / 2));
+                options.nodeCores(),
+                Math.min(BenchOptions.DEFAULT_NODE_CORES, options.cpus().size() / 2));
         var shape = new Shape(options, 1, cores, "6656m", false);
         shape.confineHarness();
         var settings = new HashMap<>(shape.settings(1));
@@ -89,7 +90,8 @@ final class HighestRate {
         List<HttpTransport> transports = Stream.generate(() -> new HttpTransport(cluster.httpOptions()))
                 .limit(jobs)
                 .toList();
-        try (Tidewater client = Access.of(cluster.urls(), Map.of(), NAMESPACE, cluster.httpOptions()).connect()) {
+        try (Tidewater client = Access.of(cluster.urls(), Map.of(), NAMESPACE, cluster.httpOptions())
+                .connect()) {
             cluster.start();
             load(cluster.node(0), client, transports, figures);
             return figures;
@@ -102,7 +104,8 @@ final class HighestRate {
 
     private void load(Member node, Tidewater client, List<HttpTransport> transports, ObjectNode figures)
             throws InterruptedException {
-        var plan = new Plan(WorkloadFile.read(options.workloads().resolveSibling("third.json"), options.seed()).workload());
+        var plan = new Plan(WorkloadFile.read(options.workloads().resolveSibling("third.json"), options.seed())
+                .workload());
         var source = plan.streams().getFirst();
         var maker = new RowMaker(plan, source.table().group());
         var supply = new Pump.Supply(
@@ -117,8 +120,10 @@ final class HighestRate {
                 i -> client.async()
                         .tables()
                         .create(new TableName(NAMESPACE, "t" + i), maker.schema(), 1, partitionBy)
-                        .thenCompose(made -> Pump.open(transports.get(i % jobs), node.url(), supply, made.definition())));
-        List<CompletableFuture<Long>> stored = pumps.stream().map(pump -> pump.run(window)).toList();
+                        .thenCompose(
+                                made -> Pump.open(transports.get(i % jobs), node.url(), supply, made.definition())));
+        List<CompletableFuture<Long>> stored =
+                pumps.stream().map(pump -> pump.run(window)).toList();
 
         Thread.sleep(Duration.ofSeconds(WARM_UP_SECONDS));
         watch(node, supply, figures);
@@ -130,7 +135,8 @@ final class HighestRate {
                 IntStream.range(0, pumps.size())
                         .parallel()
                         .filter(options.checked()::has)
-                        .allMatch(i -> client.count(pumps.get(i).table().toString(), ScanRequest.all()) == rows.get(i)));
+                        .allMatch(
+                                i -> client.count(pumps.get(i).table().toString(), ScanRequest.all()) == rows.get(i)));
     }
 
     private void watch(Member node, Pump.Supply supply, ObjectNode figures) throws InterruptedException {

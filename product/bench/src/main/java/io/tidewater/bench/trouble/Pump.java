@@ -1,16 +1,16 @@
 package io.tidewater.bench.trouble;
 
-import io.tidewater.api.wire.Call;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.client.http.HttpTransport;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.RowFormat;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.client.http.HttpTransport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Keeps a fixed number of prepared batches of one stream under way. It goes round the client's writer, which would join the
@@ -65,7 +65,8 @@ final class Pump {
                         throw failure.toException();
                     }
                     var opened = (Reply.Opened) replies.getFirst();
-                    return new Pump(transport, node, supply, table, opened.stream().token());
+                    return new Pump(
+                            transport, node, supply, table, opened.stream().token());
                 });
     }
 
@@ -87,7 +88,8 @@ final class Pump {
         boolean sends = goingBack || !supply.ended;
         goingBack = false;
         for (; sends && underWay < window; underWay++, sentRows += supply.rowsInEach) {
-            byte[] rows = supply.batches.get((int) ((firstBatch + sentRows / supply.rowsInEach) % supply.batches.size()));
+            byte[] rows =
+                    supply.batches.get((int) ((firstBatch + sentRows / supply.rowsInEach) % supply.batches.size()));
             transport
                     .send(node, List.of(stream.withBatch(sentRows, 0, Long.toString(sentRows), rows)))
                     .whenComplete((replies, thrown) ->

@@ -28,7 +28,7 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     private static final int LONGEST_SHORT = 125;
     private static final int TWO_BYTES_FOLLOW = 126;
 
-/** Room before a message for its longest header. */
+    /** Room before a message for its longest header. */
     private static final int HEADROOM = 8;
 
     /** With its header, a full message is two whole TLS records. */
@@ -38,7 +38,7 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     private @Nullable ChannelHandlerContext context;
     private @Nullable ByteBuf gathered;
     private int lastMessageBytes;
- private boolean ended;
+    private boolean ended;
     private boolean midMessage;
 
     // The WebSocket frame that is being read.
@@ -98,7 +98,7 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         for (int at = 0; at < bytes.length && !ended; ) {
             if (gathered == null) {
                 // Growing a buffer copies it.
- gathered = newMessage(Math.min(MESSAGE_BYTES, Math.max(2 * lastMessageBytes, bytes.length - at)));
+                gathered = newMessage(Math.min(MESSAGE_BYTES, Math.max(2 * lastMessageBytes, bytes.length - at)));
             }
             int count = Math.min(bytes.length - at, MESSAGE_BYTES - gathered.readableBytes());
             gathered.writeBytes(bytes, at, count);
@@ -219,7 +219,7 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         gathered = null;
         if (message != null) {
             lastMessageBytes = message.readableBytes();
-send(BINARY, message);
+            send(BINARY, message);
         }
     }
 

@@ -5,12 +5,14 @@ import io.netty.channel.ChannelFuture;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.Pipe;
+import java.util.function.Consumer;
 
 /** Frames in the binary messages of a WebSocket, at either end of it. */
 public abstract class FramePipe extends BinarySocket implements Pipe {
     public static final String PATH = "/v1/connect";
 
     private final FrameCodec codec;
+    private final Consumer<byte[]> pieces = this::put;
 
     protected FramePipe(FrameCodec codec, boolean atNode) {
         super(atNode);
@@ -19,12 +21,12 @@ public abstract class FramePipe extends BinarySocket implements Pipe {
 
     @Override
     public void write(Frame frame) {
-        codec.encode(frame, this::put);
+        codec.encode(frame, pieces);
     }
 
     /** Sends a reply that is encoded already. The future ends when it has left. */
     protected final ChannelFuture sendAnswer(int id, byte[] reply) {
-        FrameCodec.encodeAnswer(id, reply, this::put);
+        FrameCodec.encodeAnswer(id, reply, pieces);
         flush();
         return context().writeAndFlush(Unpooled.EMPTY_BUFFER);
     }

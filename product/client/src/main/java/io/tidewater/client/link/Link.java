@@ -28,7 +28,7 @@ final class Link implements Dialer.Receiver {
     private static final long REPLACE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long SPARE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-/**
+    /**
      * A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. A crowded
      * node polls every 4 ms, so one write takes what two polls have brought.
      */

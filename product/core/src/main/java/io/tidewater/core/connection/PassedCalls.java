@@ -33,7 +33,7 @@ final class PassedCalls {
     private final Duration patience;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private int begun;
- private boolean ticking;
+    private boolean ticking;
 
     private static final class Peer {
         final String address;
@@ -64,7 +64,7 @@ final class PassedCalls {
         private final long position;
         private final boolean timed;
         private final long beganNanos = loop.nanoTime();
- private final int number = begun++;
+        private final int number = begun++;
 
         private Passed(Peer peer, long position, boolean timed, Sender sender) {
             this.peer = peer;

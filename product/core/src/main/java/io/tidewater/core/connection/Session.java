@@ -121,7 +121,13 @@ public final class Session {
 
         @Override
         public void answer(Reply outcome) {
-            sessions.post(() -> ended(this, outcome));
+            // Not a lambda, which would cost a native call (see node.options).
+            sessions.post(new Runnable() {
+                @Override
+                public void run() {
+                    ended(Unanswered.this, outcome);
+                }
+            });
         }
 
         @Override
@@ -154,7 +160,7 @@ public final class Session {
 
     /**
      * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their
-* acknowledgements wait for the last of them, but not for long: one slow log must not delay the others
+     * acknowledgements wait for the last of them, but not for long: one slow log must not delay the others
      * (journal/decisions/speed/fewer-socket-writes.md).
      */
     private static final class Company {

@@ -74,7 +74,7 @@ public final class Sessions {
     private final IdentityHashMap<Reply.Routes, List<Route>> changesSince = new IdentityHashMap<>();
     private Reply.Routes routes;
     private boolean ticking;
- private volatile int unansweredCalls;
+    private volatile int unansweredCalls;
 
     /** To be made and used on {@code loop}. */
     public Sessions(Port port, Scheduler loop) {

@@ -1,7 +1,5 @@
 package io.tidewater.core.log;
 
-import io.tidewater.core.runtime.Completion;
-
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -11,6 +9,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import java.time.Duration;
@@ -74,7 +73,7 @@ public final class ShardLog {
     private final Deque<Entry> ahead = new ArrayDeque<>();
 
     /** What has been sent and has not counted, oldest first. */
- private final Deque<Batch> sending = new ArrayDeque<>();
+    private final Deque<Batch> sending = new ArrayDeque<>();
 
     private final CompletableFuture<Void> closed = Futures.pending();
     private final List<Runnable> afterEachObject = new ArrayList<>();
@@ -177,7 +176,7 @@ public final class ShardLog {
         CompletableFuture<Outcome> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         ahead.addFirst(ahead.removeLast());
         sending.stream()
-.filter(batch -> batch.entries().stream().anyMatch(entry -> addsRowsTo(tablet, entry.record())))
+                .filter(batch -> batch.entries().stream().anyMatch(entry -> addsRowsTo(tablet, entry.record())))
                 .reduce((_, later) -> later)
                 .ifPresentOrElse(batch -> batch.answered().thenRun(rowsAreFinal), rowsAreFinal);
         return sealed;
@@ -240,7 +239,7 @@ public final class ShardLog {
         closed.complete(null);
         TidewaterException moved = moved();
         abandoned.forEach(entry -> entry.outcome().fail(moved));
- sending.forEach(batch -> batch.answered().completeExceptionally(moved));
+        sending.forEach(batch -> batch.answered().completeExceptionally(moved));
     }
 
     public String whyClosed() {
@@ -304,8 +303,6 @@ public final class ShardLog {
     public long writeBytes() {
         return sending.stream().mapToLong(Batch::bytes).reduce(lastWriteBytes, Math::max);
     }
-
-    
 
     public TidewaterException moved() {
         return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + state.shard());
@@ -412,8 +409,10 @@ public final class ShardLog {
     private void send(Batch batch) {
         sentNanos = env.loop().nanoTime();
         nextSendNanos = sentNanos + gather.get().toNanos();
-        List<LogRecord> records =
-                batch.entries().stream().map(Entry::record).filter(Objects::nonNull).toList();
+        List<LogRecord> records = batch.entries().stream()
+                .map(Entry::record)
+                .filter(Objects::nonNull)
+                .toList();
         segment.send(
                 batch.first() instanceof LogRecord.Claim
                         ? objectAt(nextUnsent(), state.epoch() + 1, records)
@@ -453,7 +452,8 @@ public final class ShardLog {
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
         } while (next() != null && bytes < MAX_OBJECT_BYTES && !isFenceNext());
         lastWriteBytes = bytes;
-        return new Batch(batch, bytes, Futures.pending()); }
+        return new Batch(batch, bytes, Futures.pending());
+    }
 
     private List<Outcome> apply(LogObject object) {
         List<Outcome> outcomes = state.apply(object);

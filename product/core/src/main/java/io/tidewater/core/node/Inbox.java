@@ -48,6 +48,16 @@ final class Inbox {
         }
     }
 
+    /** What calls {@link #runSoon} later. It is no lambda, which would cost a native call (see node.options). */
+    Runnable sendingSoon(Runnable task) {
+        return new Runnable() {
+            @Override
+            public void run() {
+                runSoon(task);
+            }
+        };
+    }
+
     /** Runs what is waiting. On the loop. */
     void drain() {
         for (int i = 0; i < MOST_IN_A_TURN; i++) {

@@ -18,6 +18,7 @@ import io.tidewater.core.control.buckets.SpareRecords;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.rows.RowChecker;
 import io.tidewater.core.runtime.Binding;
@@ -41,6 +42,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,7 @@ public final class Node {
     private final Trials trials;
     private final NodeServices services;
     private final Pools pools;
+    private final Function<TabletRef, @Nullable KnownTablet> knownTablets;
     private @Nullable NodeController controller;
     private boolean started;
 
@@ -89,6 +92,7 @@ public final class Node {
             }
         });
         this.pools = new Pools(settings, env);
+        this.knownTablets = pools.schemas()::find;
         this.services = new NodeServices(env, settings, counters, router, new Stalls(env.loop()), inbox::drain);
     }
 
@@ -150,11 +154,16 @@ public final class Node {
      */
     public Runnable prepare(Binding binding, Call.Append call, Sender sender) {
         try {
-            KnownTablet tablet = binding.tablet(pools.schemas()::find);
+            KnownTablet tablet = binding.tablet(knownTablets);
             LogRecord.Append checked = tablet == null ? null : checker.checkIfKnown(call, tablet);
-            var delivery = new Delivery(call, binding.position(), tablet, checked, sender);
-            return () -> inbox.runSoon(
-                    taskFor(call, sender, () -> controller().shardRouter().accept(delivery)));
+            return inbox.sendingSoon(new CallTask(call, sender) {
+                private final Delivery delivery = new Delivery(call, binding.position(), tablet, checked, sender);
+
+                @Override
+                void step() {
+                    controller().shardRouter().accept(delivery);
+                }
+            });
         } catch (RuntimeException e) {
             return () -> refuse(sender, e);
         }
@@ -253,17 +262,38 @@ public final class Node {
     }
 
     private Runnable taskFor(Call<?> call, Sender sender, Runnable step) {
-        return () -> {
+        return new CallTask(call, sender) {
+            @Override
+            void step() {
+                step.run();
+            }
+        };
+    }
+
+    /** A call's first step on the loop. */
+    private abstract class CallTask implements Runnable {
+        private final Call<?> called;
+        private final Sender caller;
+
+        CallTask(Call<?> called, Sender caller) {
+            this.called = called;
+            this.caller = caller;
+        }
+
+        abstract void step();
+
+        @Override
+        public void run() {
             try {
                 if (!started) {
                     throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
                 }
-                membership.called(call);
-                step.run();
+                membership.called(called);
+                step();
             } catch (RuntimeException e) {
-                refuse(sender, e);
+                refuse(caller, e);
             }
-        };
+        }
     }
 
     private void dispatch(Call<?> call, CompletableFuture<Reply> reply) {

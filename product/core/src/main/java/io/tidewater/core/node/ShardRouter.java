@@ -1,7 +1,5 @@
 package io.tidewater.core.node;
 
-import io.tidewater.core.runtime.Completion;
-
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -10,6 +8,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Arrival;
 import io.tidewater.core.shard.Ask;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +74,7 @@ final class ShardRouter {
     }
 
     private void serve(Shard shard, Arrival arrival) {
-var ending = new Completion<Reply>() {
+        var ending = new Completion<Reply>() {
             @Override
             public void succeed(Reply reply) {
                 arrival.sender().answer(reply);

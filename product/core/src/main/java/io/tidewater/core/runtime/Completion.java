@@ -1,8 +1,8 @@
 package io.tidewater.core.runtime;
 
+import io.tidewater.api.time.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import io.tidewater.api.time.Futures;
 
 /**
  * What is told, once, how some work has ended. It stands in for a future on an append's way to the log, where each stage of a

@@ -1,7 +1,5 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.core.runtime.Completion;
-
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -17,6 +15,7 @@ import io.tidewater.core.lease.Leases;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Takeover;
+import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
@@ -176,12 +175,13 @@ public final class Shard {
     }
 
     /** The same for an append. A tablet that is here and has the append's schema cannot be behind its home. */
-public void append(Delivery append, Completion<Reply> reply) {
+    public void append(Delivery append, Completion<Reply> reply) {
         Tablet atHand = streams.tabletAtHand(append);
         if (atHand != null) {
             streams.append(append, atHand, reply);
         } else {
-            reply.follow(reinstaller.before(append.call(), () -> Completion.of(rest -> streams.append(append, null, rest))));
+            reply.follow(
+                    reinstaller.before(append.call(), () -> Completion.of(rest -> streams.append(append, null, rest))));
         }
     }
 

@@ -1,7 +1,5 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.core.runtime.Completion;
-
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -14,6 +12,7 @@ import io.tidewater.core.lease.DecodeTurns;
 import io.tidewater.core.lease.Leases;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.rows.RowChecker;
+import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.ingest.Admission;
@@ -67,7 +66,7 @@ final class StreamCalls {
         this.opens = new Opens(context, lookup);
         this.rowsCounted = context.manifest().rowsAdded();
         context.log().onApplied(schemas::forgetDropped);
-context.log().onApplied(this::countNewRows);
+        context.log().onApplied(this::countNewRows);
     }
 
     /** @param abandoned completes, on any thread, if the caller goes away */
@@ -117,7 +116,7 @@ context.log().onApplied(this::countNewRows);
     }
 
     /** @param atHand from {@link #tabletAtHand} */
-void append(Delivery append, @Nullable Tablet atHand, Completion<Reply> reply) {
+    void append(Delivery append, @Nullable Tablet atHand, Completion<Reply> reply) {
         Call.Append call = append.call();
         boolean credited = admission.arrived(call, append.position(), append.bytes());
         if (atHand != null) {
@@ -133,7 +132,7 @@ void append(Delivery append, @Nullable Tablet atHand, Completion<Reply> reply) {
         return call.schemaId() <= tablet.definition().schemaId();
     }
 
-private void admit(Delivery append, boolean credited, Tablet tablet, Completion<Reply> reply) {
+    private void admit(Delivery append, boolean credited, Tablet tablet, Completion<Reply> reply) {
         CompletableFuture<Reply> wait =
                 credited ? null : admission.enter(append.call(), append.bytes(), tablet, append.sender());
         if (wait == null) {
@@ -186,11 +185,12 @@ private void admit(Delivery append, boolean credited, Tablet tablet, Completion<
         });
     }
 
-private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
+    private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
         if (call.purpose() == Call.Append.Purpose.PART) {
             Optional<Outcome.Refused> outdated = tablet.formerSchemas().obstacleTo(sent.schemaId());
             if (outdated.isPresent()) {
-                reply.succeed(Replies.of(outdated.get())); return;
+                reply.succeed(Replies.of(outdated.get()));
+                return;
             }
             reply.follow(stager.stage(sent, tablet)
                     .thenApply(outcome ->

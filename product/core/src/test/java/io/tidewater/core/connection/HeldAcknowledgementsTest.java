@@ -1,21 +1,20 @@
 package io.tidewater.core.connection;
 
-import java.util.ArrayList;
-import io.tidewater.core.runtime.Budget;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.tidewater.protocol.frame.Frame;
-import java.util.List;
-import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
-import io.tidewater.api.table.TableName;
-import org.junit.jupiter.api.Test;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.ManualLoop;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** When the acknowledgements of appends that came together are written to their socket. */
 class HeldAcknowledgementsTest {
@@ -72,7 +71,9 @@ class HeldAcknowledgementsTest {
         writtenAtMillis.clear();
         session.beginRead();
         session.receive(new Frame.Bind(
-                0, new Call.Append(new TableName("a", "b"), "id", 0, "s", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0])));
+                0,
+                new Call.Append(
+                        new TableName("a", "b"), "id", 0, "s", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0])));
         for (int id = 1; id <= count; id++) {
             session.receive(new Frame.Append(id, 0, id, 0, null, new byte[1]));
         }

@@ -2,16 +2,11 @@ package io.tidewater.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.time.Scheduler;
-import java.time.Duration;
+import io.tidewater.core.runtime.ManualLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.tidewater.core.runtime.ManualLoop;
 
 class InboxTest {
     private final ManualLoop loop = new ManualLoop();
@@ -78,5 +73,4 @@ class InboxTest {
     private void assertAllTakenInOrder() {
         assertThat(taken).isEqualTo(IntStream.range(0, sent).boxed().toList());
     }
-
 }

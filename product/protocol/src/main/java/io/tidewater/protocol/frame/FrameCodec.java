@@ -14,8 +14,6 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -215,7 +213,7 @@ public final class FrameCodec {
 
     private static void encodeAppend(Frame.Append append, Consumer<byte[]> out) {
         String cursor = append.cursor();
-byte[] text = cursor == null ? NOTHING : cursor.getBytes(UTF_8);
+        byte[] text = cursor == null ? NOTHING : cursor.getBytes(UTF_8);
         if (cursor != null && !cursor.equals(new String(text, UTF_8))) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "cursor is not valid Unicode");
         }

@@ -1,7 +1,5 @@
 package io.tidewater.protocol.frame;
 
-import java.util.Arrays;
-
 import static io.tidewater.protocol.frame.FrameCodec.APPEND_BYTES;
 import static io.tidewater.protocol.frame.FrameCodec.HEADER_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,7 +9,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -154,13 +152,18 @@ public final class FrameReader {
     }
 
     private Frame appendOf(byte[] rows) {
-String text = cursor == null ? null : new String(cursor, UTF_8);
+        String text = cursor == null ? null : new String(cursor, UTF_8);
         // A decoder that reports faults costs more than a small batch's rows do.
         if (text != null && !Arrays.equals(text.getBytes(UTF_8), cursor)) {
             return new Frame.Invalid(id, false, Reply.Failure.of(ErrorCode.BAD_REQUEST, "cursor is not valid UTF-8"));
         }
         return new Frame.Append(
-                id, fields.getChar(0), fields.getLong(Short.BYTES), fields.getLong(Short.BYTES + Long.BYTES), text, rows);
+                id,
+                fields.getChar(0),
+                fields.getLong(Short.BYTES),
+                fields.getLong(Short.BYTES + Long.BYTES),
+                text,
+                rows);
     }
 
     private void require(boolean holds, String otherwise) {

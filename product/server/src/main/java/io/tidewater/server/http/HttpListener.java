@@ -1,7 +1,5 @@
 package io.tidewater.server.http;
 
-import java.util.function.LongSupplier;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.handler.codec.TooLongFrameException;
@@ -32,6 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
@@ -66,7 +65,7 @@ public final class HttpListener implements AutoCloseable {
     private final List<Executor> queues = new CopyOnWriteArrayList<>();
     private @Nullable PortTls encryption;
     private volatile @Nullable Dispatch dispatch;
- private volatile LongSupplier upgradedCalls = () -> 0;
+    private volatile LongSupplier upgradedCalls = () -> 0;
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain requests, and keeps TLS clients waiting. */
     public HttpListener(

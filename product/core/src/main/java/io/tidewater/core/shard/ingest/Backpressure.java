@@ -24,9 +24,9 @@ public final class Backpressure {
         this.mergeTrigger = mergeTrigger;
         report(context.manifest().tablets());
         context.log().onApplied(() -> {
-report(context.manifest().lastChanged());
-report(context.manifest().lastGrown());
-});
+            report(context.manifest().lastChanged());
+            report(context.manifest().lastGrown());
+        });
         context.log().onHeldBytes(memory::queued);
     }
 

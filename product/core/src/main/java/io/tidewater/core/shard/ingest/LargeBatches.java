@@ -1,7 +1,5 @@
 package io.tidewater.core.shard.ingest;
 
-import io.tidewater.core.runtime.Completion;
-
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
@@ -11,6 +9,7 @@ import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.PackBuilder;
+import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.pack.PackWriter;
@@ -58,7 +57,7 @@ public final class LargeBatches {
         this.leastBytes = Math.min(LEAST_BYTES, context.settings().mergeBytes() / 2);
     }
 
-/** Tells the append's outcome once it is stored, in the log or beside it. */
+    /** Tells the append's outcome once it is stored, in the log or beside it. */
     public void submit(LogRecord.Append append, Tablet tablet, Completion<Outcome> outcome) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
         // A job waits for its commit, as it does for a seal.
@@ -70,7 +69,8 @@ public final class LargeBatches {
         }
     }
 
-    private CompletableFuture<Outcome> submitInTurn(LogRecord.Append append, Tablet tablet, ShardLog.Pace pace, boolean large) {
+    private CompletableFuture<Outcome> submitInTurn(
+            LogRecord.Append append, Tablet tablet, ShardLog.Pace pace, boolean large) {
         var key = new StreamKey(tablet.ref(), append.stream());
         CompletableFuture<Void> submitted = Futures.pending();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);

@@ -106,13 +106,15 @@ public final class Generations {
     boolean lacksRows() {
         return !unmerged.isEmpty()
                 && unmerged.stream()
-                        .map(generation -> generation.logged.view()).anyMatch(logged -> !logged.isEmpty() && logged.getFirst().leftOut());
+                        .map(generation -> generation.logged.view())
+                        .anyMatch(
+                                logged -> !logged.isEmpty() && logged.getFirst().leftOut());
     }
 
     /** See {@link Reconciler}. */
     void forgetMissingRows() {
         for (Unmerged generation : unmerged) {
-generation.rows -= generation.logged.view().stream()
+            generation.rows -= generation.logged.view().stream()
                     .takeWhile(LoggedRows::leftOut)
                     .mapToLong(LoggedRows::rowCount)
                     .sum();
@@ -136,7 +138,7 @@ generation.rows -= generation.logged.view().stream()
         return copies;
     }
 
-/** Adds a batch of the log object at this position. */
+    /** Adds a batch of the log object at this position. */
     void add(LogRecord.Append append, long position, long atMillis) {
         int size = append.batch().length;
         grow(append.rows(), size, atMillis).logged.add(position, append.schemaId(), holdings.keep(append.batch()));
@@ -204,7 +206,7 @@ generation.rows -= generation.logged.view().stream()
             }
         }
         generation.packed.add(place, holdings.use(range));
-account(0, -generation.logged.removeWhile(batch -> batch.position() <= pack.through()));
+        account(0, -generation.logged.removeWhile(batch -> batch.position() <= pack.through()));
     }
 
     /** Forgets generations that the base table holds although this log has lost their merges. See {@link Reconciler}. */
@@ -258,6 +260,4 @@ account(0, -generation.logged.removeWhile(batch -> batch.position() <= pack.thro
         loggedBytes += moreLoggedBytes;
         holdings.account(moreBytes, moreLoggedBytes);
     }
-
-    
 }

@@ -1,10 +1,10 @@
 package io.tidewater.core.shard.state;
 
+import io.tidewater.api.table.Generation.LoggedRows;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
 import java.util.List;
-import io.tidewater.api.table.Generation.LoggedRows;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.Predicate;
@@ -87,7 +87,8 @@ final class LoggedBatches {
             return new LoggedRows(
                     numbers[at + POSITION],
                     (int) numbers[at + SCHEMA_ID],
-                    ByteBuffer.wrap(arrays[index], (int) (range >>> Integer.SIZE), (int) range).slice());
+                    ByteBuffer.wrap(arrays[index], (int) (range >>> Integer.SIZE), (int) range)
+                            .slice());
         }
 
         @Override

@@ -1,7 +1,5 @@
 package io.tidewater.core.shard.state;
 
-
-
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
@@ -60,7 +58,7 @@ public final class Manifest implements LogState {
     private final PackReferences holdings;
     private final UploadLedger ledger;
     private final List<Tablet> lastChanged = new ArrayList<>();
- private final List<Tablet> lastGrown = new ArrayList<>();
+    private final List<Tablet> lastGrown = new ArrayList<>();
     private Chain chain;
     private long position;
     private long epoch;
@@ -165,7 +163,7 @@ public final class Manifest implements LogState {
                     return noSuchTable(ofTablet.tablet());
                 }
                 (onlyGrows(record, tablet) ? lastGrown : lastChanged).add(tablet);
- long before = tablet.writerBytes();
+                long before = tablet.writerBytes();
                 Outcome outcome = apply(ofTablet, tablet);
                 writerBytes += tablet.writerBytes() - before;
                 return outcome;
@@ -203,8 +201,7 @@ public final class Manifest implements LogState {
                         append,
                         append.batch().length,
                         tablet,
-                        () -> tablet.generations()
-                                .add(append, position, writtenAtMillis));
+                        () -> tablet.generations().add(append, position, writtenAtMillis));
             }
             case LogRecord.Uploaded uploaded -> {
                 return append(uploaded.append(), uploaded.batchBytes(), tablet, () -> {
@@ -543,7 +540,9 @@ public final class Manifest implements LogState {
     }
 
     private static boolean onlyGrows(LogRecord record, Tablet tablet) {
-        return record instanceof LogRecord.Append append && !append.commit() && tablet.generations().openBytes() > 0;
+        return record instanceof LogRecord.Append append
+                && !append.commit()
+                && tablet.generations().openBytes() > 0;
     }
 
     /** The tablets that it added, removed or had any other record of, some more than once. A pack changes none. */

@@ -1,7 +1,5 @@
 package io.tidewater.core.shard.state;
 
-import java.util.function.LongConsumer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.schema.Schema;
@@ -16,6 +14,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class AgendaTest {
@@ -52,7 +51,8 @@ class AgendaTest {
         var tablet = new TabletRef(name("a"), "a", 0);
         log(new LogRecord.Open(tablet, "job", "writer", 0, false));
         round(0, Map.of());
-        LongConsumer append = offset -> log(new LogRecord.Append(tablet, "job", 1, offset, 0, 0, null, 1, new byte[] {1, 1, 1}, null));
+        LongConsumer append = offset ->
+                log(new LogRecord.Append(tablet, "job", 1, offset, 0, 0, null, 1, new byte[] {1, 1, 1}, null));
 
         append.accept(0);
         assertThat(round(1, Map.of())).containsExactly("a");
