@@ -1,6 +1,7 @@
 """Seeing and managing tables, one at a time and by namespace."""
 
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pyarrow as pa
@@ -49,3 +50,35 @@ def test_top_names_a_namespace_and_its_tables(tw: tidewater.Client, namespace: s
     assert [(each.name, each.pending_rows) for each in top.namespaces.stalest] == [(namespace, 7)]
     with pytest.raises(TidewaterError, match="is not a namespace"):
         tw.top("web.clicks")
+
+
+def test_rival_creations_all_get_one_table(tw: tidewater.Client, namespace: str) -> None:
+    with ThreadPoolExecutor(8) as pool:
+        made = pool.map(lambda i: tw.create_table(f"{namespace}.t", {f"c{i}": "int64"}, if_not_exists=True), range(8))
+        assert {table.id for table in made} == {tw.describe_table(f"{namespace}.t").id}
+    with pytest.raises(TidewaterError, match="already exists"):
+        tw.create_table(f"{namespace}.t", {"id": "int64"})
+
+
+def test_a_namespace_is_checkpointed_whole(tw: tidewater.Client, namespace: str) -> None:
+    with pytest.raises(TidewaterError, match="has no tables"):
+        tw.checkpoint_namespace(namespace)
+    for table, rows in [(f"{namespace}.b", 2), (f"{namespace}.a", 1), (f"{namespace}x.c", 3)]:
+        write(tw, tw.create_table(table, {"id": "int64"}, tablets=rows).name, rows)
+
+    assert [receipt.scan().count() for receipt in tw.checkpoint_namespace(namespace)] == [1, 2]
+    assert tw.scan(f"{namespace}x.c", base_only=True).count() == 0
+
+
+def test_a_writer_that_waits_for_a_limit_goes_on_when_it_is_lifted(tw: tidewater.Client, namespace: str) -> None:
+    table = tw.create_table(f"{namespace}.t", {"id": "int64"}).name
+    with pytest.raises(TidewaterError, match="at least 1"):
+        tw.limit_namespace(namespace, rows_per_second=0)
+    assert tw.limit_namespace(namespace, rows_per_second=1) == tw.describe_namespace(namespace)
+    write(tw, table, 10_000)
+
+    with tw.stream(table, "held") as stream:
+        stream.append(pa.table({"id": range(5)}))
+        assert [tw.table_stats(table).rows for _ in range(5)] == [10_000] * 5
+        assert tw.limit_namespace(namespace).rows_per_second is None
+    assert tw.table_stats(table).rows == 10_005

@@ -7,6 +7,7 @@
 from ._checkpoint import Progress, Ticket
 from ._client import Client, checkpoint, connect, scan, stage, stream, transaction
 from ._errors import ErrorCode, TidewaterError
+from ._namespaces import Namespace
 from ._results import Receipt, Scan
 from ._stats import Activity, Ranking, TableStats, Top
 from ._stream import Stream
@@ -17,6 +18,7 @@ __all__ = [
     "Activity",
     "Client",
     "ErrorCode",
+    "Namespace",
     "Progress",
     "Ranking",
     "Receipt",

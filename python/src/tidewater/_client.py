@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar, overload
@@ -14,6 +15,7 @@ from ._checkpoint import Checkpoints, Progress, Ticket
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import ArrowStream, Fitter, OnRejected, Rows, schema_of
 from ._http import parse_url
+from ._namespaces import Namespace, Namespaces, for_each
 from ._outbox import Outbox
 from ._parts import PartWriter, fitter_for
 from ._results import Receipt, Scan
@@ -83,12 +85,22 @@ class Client:
         return session.run(start, timeout)
 
     def create_table(
-        self, table: str, schema: pa.Schema | ArrowStream, *, tablets: int = 1, partition_by: Sequence[str] = ()
+        self,
+        table: str,
+        schema: pa.Schema | ArrowStream,
+        *,
+        tablets: int = 1,
+        partition_by: Sequence[str] = (),
+        if_not_exists: bool = False,
     ) -> Table:
-        """`schema` is a frame or anything that `pyarrow.schema` takes. `partition_by` holds the like of "day(at)"."""
+        """`schema` is a frame or anything that `pyarrow.schema` takes. `partition_by` holds the like of "day(at)".
+
+        With `if_not_exists`, a table that has the name is returned as it is.
+        """
         columns = _schema.from_arrow(schema_of(schema))
         transforms = [partition_by] if isinstance(partition_by, str) else list(partition_by)
-        return self._run(lambda router: Tables(router).create(table, columns, tablets, transforms))
+        wanted = {"schema": columns, "tablets": tablets, "partition_by": transforms}
+        return self._run(lambda router: Tables(router).create(table, wanted, if_not_exists))
 
     def describe_table(self, table: str) -> Table:
         return self._run(lambda router: Tables(router).describe(table))
@@ -116,6 +128,18 @@ class Client:
 
     def drop_table(self, table: str) -> None:
         self._run(lambda router: Tables(router).drop(table))
+
+    def describe_namespace(self, namespace: str) -> Namespace:
+        return self._run(lambda router: Namespaces(router).describe(namespace))
+
+    def limit_namespace(
+        self, namespace: str, *, rows_per_second: int | None = None, bytes_per_second: int | None = None
+    ) -> Namespace:
+        """Makes the namespace's writers wait once they pass a rate together. With neither rate it lifts the limit."""
+        limit = {"rows_per_second": rows_per_second, "bytes_per_second": bytes_per_second}
+        lifted = rows_per_second is None and bytes_per_second is None
+        call = {"op": "limit_namespace", "limit": None if lifted else limit}
+        return self._run(lambda router: Namespaces(router).change(namespace, call))
 
     def stream(
         self,
@@ -195,6 +219,17 @@ class Client:
         replies = session.run_after_queued(names, lambda: together(map(checkpoint, names)), timeout)
         receipts = [Receipt.from_reply(reply, self._session) for reply in replies]
         return receipts[0] if isinstance(tables, str) else receipts
+
+    def checkpoint_namespace(
+        self, namespace: str, *, timeout: float | None = None, on_progress: OnProgress = None
+    ) -> list[Receipt]:
+        """Checkpoints every table of the namespace, and returns their receipts in the order of their names."""
+        session, began = self._session(), time.monotonic()
+        names = self._run(lambda router: Namespaces(router).tables(namespace), timeout)
+        left = None if timeout is None else max(0, timeout - (time.monotonic() - began))
+        checkpoint = Checkpoints(session.router, on_progress).checkpoint
+        replies = session.run_after_queued(names, lambda: for_each(names, checkpoint), left)
+        return [Receipt.from_reply(reply, self._session) for reply in replies]
 
     def seal(self, table: str) -> Ticket:
         """The first step of a checkpoint, with its wait for queued batches. Any process can `finish` the ticket."""

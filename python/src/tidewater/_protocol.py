@@ -36,6 +36,8 @@ _RESULT_OF = {
     "status": "status",
     "table_stats": "stats",
     "top": "top",
+    "describe_namespace": "namespace",
+    "limit_namespace": "namespace",
 }
 
 

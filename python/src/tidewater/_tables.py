@@ -49,10 +49,19 @@ class StreamState:
 class Tables:
     router: Router
 
-    async def create(self, table: str, schema: Message, tablets: int, partition_by: list[str]) -> Table:
-        call = {"op": "create_table", "table": table, "table_id": str(uuid.uuid4()), "schema": schema}
-        reply = await self.router.call(call | {"tablets": tablets, "partition_by": partition_by})
-        return Table.from_definition(reply["definition"])
+    async def create(self, table: str, wanted: Message, if_not_exists: bool = False) -> Table:
+        while True:
+            call = {"op": "create_table", "table": table, "table_id": str(uuid.uuid4())}
+            try:
+                return Table.from_definition((await self.router.call(call | wanted))["definition"])
+            except TidewaterError as refusal:
+                if not if_not_exists or refusal.code != ErrorCode.TABLE_EXISTS:
+                    raise
+            try:
+                return await self.describe(table)
+            except TidewaterError as gone:
+                if gone.code != ErrorCode.NO_SUCH_TABLE:
+                    raise
 
     async def describe(self, table: str) -> Table:
         return Table.from_definition(await self._definition(table))

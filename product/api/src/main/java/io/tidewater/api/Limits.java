@@ -59,5 +59,8 @@ public final class Limits {
     /** Parentheses and NOTs inside one another in a filter. */
     public static final int MAX_FILTER_DEPTH = 100;
 
+    /** Every shard holds the rules of all of them. */
+    public static final int MAX_NAMESPACES_WITH_RULES = 10_000;
+
     private Limits() {}
 }

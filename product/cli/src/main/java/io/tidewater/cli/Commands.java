@@ -35,6 +35,7 @@ import io.tidewater.cli.serve.BlobCommand;
 import io.tidewater.cli.serve.DevCommand;
 import io.tidewater.cli.serve.NodeCommand;
 import io.tidewater.cli.serve.SettingsCommand;
+import io.tidewater.cli.table.NamespaceCommand;
 import io.tidewater.cli.table.TableCommand;
 import io.tidewater.server.settings.Kind;
 import io.tidewater.server.settings.Spelling;
@@ -80,6 +81,7 @@ final class Commands implements Group {
                 DemoCommand.class,
                 DevCommand.class,
                 TableCommand.class,
+                NamespaceCommand.class,
                 AppendCommand.class,
                 ScanCommand.class,
                 CheckpointCommand.class,

@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
 import io.tidewater.protocol.routing.Router;
@@ -15,6 +16,7 @@ import io.tidewater.protocol.routing.Router;
  */
 public record AsyncTidewater(
         Tables tables,
+        Namespaces namespaces,
         Streams streams,
         Transactions transactions,
         Checkpoints checkpoints,

@@ -9,6 +9,8 @@ import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -28,6 +30,7 @@ import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
 import io.tidewater.protocol.routing.Router;
@@ -89,6 +92,7 @@ public final class Tidewater implements AutoCloseable {
                 : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
+                new Namespaces(router),
                 new Streams(router, scheduler, writers),
                 new Transactions(router, scheduler),
                 new Checkpoints(router, scheduler, writers),
@@ -127,6 +131,19 @@ public final class Tidewater implements AutoCloseable {
 
     public TableDefinition createTable(String table, Schema schema, int tablets, List<String> partitionBy) {
         return await(async.tables().create(TableName.parse(table), schema, tablets, partitionBy))
+                .definition();
+    }
+
+    /** Gives the table that has the name, as it is, or else creates it. Any number of jobs may do so at once. */
+    public TableDefinition createTableIfNotExists(String table, String columns) {
+        return createTableIfNotExists(table, Schema.parse(columns), 1, List.of());
+    }
+
+    public TableDefinition createTableIfNotExists(String table, Schema schema, int tablets, List<String> partitionBy) {
+        TableName name = TableName.parse(table);
+        return await(async.tables()
+                        .unlessItExists(name, () -> async.tables().create(name, schema, tablets, partitionBy)))
+                .table()
                 .definition();
     }
 
@@ -174,6 +191,15 @@ public final class Tidewater implements AutoCloseable {
 
     public void dropTable(String table) {
         await(async.tables().drop(TableName.parse(table)));
+    }
+
+    public NamespaceRules describeNamespace(String namespace) {
+        return await(async.namespaces().describe(namespace));
+    }
+
+    /** Makes the namespace's writers wait once they pass this rate together, or lifts the limit if given none. */
+    public NamespaceRules limitNamespace(String namespace, @Nullable RateLimit limit) {
+        return await(async.namespaces().limit(namespace, limit));
     }
 
     /** Opens a stream, which fences its previous writer. */
@@ -227,6 +253,11 @@ public final class Tidewater implements AutoCloseable {
     public List<Receipt> checkpoint(List<String> tables, CheckpointListener listener) {
         return await(async.checkpoints()
                 .checkpoint(tables.stream().map(TableName::parse).toList(), listener));
+    }
+
+    /** Checkpoints every table of the namespace, and gives their receipts in the order of their names. */
+    public List<Receipt> checkpointNamespace(String namespace) {
+        return await(async.checkpoints().checkpointNamespace(namespace, CheckpointListener.NONE));
     }
 
     /** The first step of a checkpoint. Any process can {@link #finish} the ticket. */

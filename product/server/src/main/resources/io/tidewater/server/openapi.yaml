@@ -340,6 +340,52 @@ paths:
           content:
             text/plain: {schema: {type: string}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/namespaces/{namespace}:
+    parameters: [{$ref: '#/components/parameters/namespace'}]
+    get:
+      operationId: describeNamespace
+      summary: Gives a namespace's rules.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/namespaces/{namespace}/limit:
+    parameters: [{$ref: '#/components/parameters/namespace'}]
+    put:
+      operationId: limitNamespace
+      summary: Limits the rate of all its writers together.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/RateLimit'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
+    delete:
+      operationId: liftLimit
+      summary: Lifts the limit.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/namespaces/{namespace}/checkpoint:
+    parameters: [{$ref: '#/components/parameters/namespace'}]
+    post:
+      operationId: checkpointNamespace
+      summary: Checkpoints every table of the namespace.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Receipts'}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/status:
     get:
       operationId: status
@@ -409,6 +455,7 @@ components:
   parameters:
     table: {name: table, in: path, required: true, schema: {$ref: '#/components/schemas/TableName'}}
     stream: {name: stream, in: path, required: true, schema: {type: string}}
+    namespace: {name: namespace, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
   responses:
     Failure:
@@ -442,6 +489,8 @@ components:
         - $ref: '#/components/schemas/StatusCall'
         - $ref: '#/components/schemas/TableStatsCall'
         - $ref: '#/components/schemas/TopCall'
+        - $ref: '#/components/schemas/DescribeNamespaceCall'
+        - $ref: '#/components/schemas/LimitNamespaceCall'
         - $ref: '#/components/schemas/SplitShardCall'
     CreateTableCall:
       type: object
@@ -506,6 +555,20 @@ components:
         op: {const: top}
         namespaces: {type: array, items: {type: string}, description: Absent for all that the token may read.}
         limit: {type: integer, format: int32, minimum: 1, maximum: 100}
+    DescribeNamespaceCall:
+      type: object
+      required: [op, namespace]
+      properties:
+        op: {const: describe_namespace}
+        namespace: {type: string}
+    LimitNamespaceCall:
+      type: object
+      required: [op, namespace, from_revision]
+      properties:
+        op: {const: limit_namespace}
+        namespace: {type: string}
+        from_revision: {type: integer, format: int32}
+        limit: {$ref: '#/components/schemas/RateLimit'}
     ListTablesCall:
       type: object
       description: Lists in order the tables of the shard that holds the position.
@@ -706,6 +769,7 @@ components:
         - $ref: '#/components/schemas/RoutesReply'
         - $ref: '#/components/schemas/StatsReply'
         - $ref: '#/components/schemas/TopReply'
+        - $ref: '#/components/schemas/NamespaceReply'
         - $ref: '#/components/schemas/StatusReply'
     ErrorReply:
       type: object
@@ -765,6 +829,29 @@ components:
         pending_bytes: {type: integer, format: int64}
         behind_millis: {type: integer, format: int64, description: The age of the oldest pending row.}
         checkpoint_millis: {type: integer, format: int64, description: The wait of the latest checkpoint.}
+    NamespaceReply:
+      type: object
+      required: [result, rules]
+      properties:
+        result: {const: namespace}
+        rules: {$ref: '#/components/schemas/NamespaceRules'}
+    NamespaceRules:
+      type: object
+      required: [namespace, revision]
+      properties:
+        namespace: {type: string}
+        revision: {type: integer, format: int32}
+        limit: {$ref: '#/components/schemas/RateLimit'}
+    RateLimit:
+      type: object
+      properties:
+        rows_per_second: {type: integer, format: int64}
+        bytes_per_second: {type: integer, format: int64}
+    Receipts:
+      type: object
+      required: [receipts]
+      properties:
+        receipts: {type: array, items: {$ref: '#/components/schemas/Receipt'}, description: Each also has its pinned_name.}
     TablesReply:
       type: object
       description: One shard's tables. The next shard starts at end.
@@ -1105,6 +1192,7 @@ components:
         schema: {$ref: '#/components/schemas/Schema'}
         tablets: {type: integer, format: int32}
         partition_by: {type: array, items: {type: string}}
+        if_not_exists: {type: boolean, description: Answers 200 with the table as it is if the name is taken.}
     Change:
       type: object
       description: Has one change. Adding and widening need a type, and renaming needs to.

@@ -159,6 +159,29 @@ class TokensAndTlsTest {
     }
 
     @Test
+    void namespacesHaveTheirRoutes() {
+        String path = "/v1/namespaces/docs";
+        assertThat(reader.send("PUT", path + "/limit", quoted("{'rows_per_second': 5}"))
+                        .code())
+                .isEqualTo("forbidden");
+        assertThat(reader.get("/v1/namespaces/ads").code()).isEqualTo("forbidden");
+        assertThat(admin.send("PUT", path + "/limit", "{}").text()).contains("at least 1");
+        assertThat(admin.get("/v1/namespaces/docs.pages").text()).contains("is not a namespace");
+        admin.send("PUT", path + "/limit", quoted("{'rows_per_second': 5}")).ok();
+        assertThat(reader.get(path).ok().at("/limit/rows_per_second").asInt()).isEqualTo(5);
+        assertThat(admin.send("DELETE", path + "/limit", "").ok().has("limit")).isFalse();
+
+        assertThat(reader.post(path + "/checkpoint", "").ok().findValuesAsText("table"))
+                .contains("docs.pages");
+        assertThat(reader.post("/v1/namespaces/ads/checkpoint", "").code()).isEqualTo("forbidden");
+        assertThat(admin.post(
+                                "/v1/tables",
+                                quoted("{'table': 'docs.pages', 'columns': 'a int', 'if_not_exists': true}"))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void eachRoleDoesOnlyItsOwnWork() {
         Http writer = stranger.as(WEB_WRITER);
         writer.append("web.clicks", "s", 0, 2);

@@ -18,6 +18,10 @@ public final class HashSpace {
         return Integer.toUnsignedLong(hash(table.toString()) + Integer.reverse(tablet));
     }
 
+    public static long positionOf(String namespace) {
+        return Integer.toUnsignedLong(hash(namespace));
+    }
+
     public static int tabletOf(String stream, int tablets) {
         return Integer.remainderUnsigned(hash(stream), tablets);
     }

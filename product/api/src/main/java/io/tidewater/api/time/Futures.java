@@ -1,10 +1,12 @@
 package io.tidewater.api.time;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -47,6 +49,12 @@ public final class Futures {
         CompletableFuture<T> failed = pending();
         failed.completeExceptionally(failure);
         return failed;
+    }
+
+    /** For {@code exceptionallyCompose}: takes the other way after a failure with this code, and passes on any other failure. */
+    public static <T> Function<Throwable, CompletableFuture<T>> on(
+            ErrorCode code, Supplier<CompletableFuture<T>> otherWay) {
+        return thrown -> TidewaterException.from(thrown).code() == code ? otherWay.get() : failed(thrown);
     }
 
     public static <T> CompletableFuture<T> supplyAsync(Supplier<T> step, Executor executor) {

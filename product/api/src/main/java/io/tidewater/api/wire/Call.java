@@ -10,6 +10,8 @@ import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
@@ -98,6 +100,24 @@ public sealed interface Call<R extends Reply> {
 
     @JsonTypeName("drop_table")
     record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done> {}
+
+    /** A call for the shard at position 0, which decides every namespace's rules. */
+    sealed interface ToNamespace<R extends Reply> extends Routed<R> {
+        String namespace();
+
+        @Override
+        default long position() {
+            return 0;
+        }
+    }
+
+    @JsonTypeName("describe_namespace")
+    record DescribeNamespace(String namespace) implements ToNamespace<Reply.Namespace> {}
+
+    /** Sets or lifts the limit, unless the rules have changed since that revision. It is answered once every shard has it. */
+    @JsonTypeName("limit_namespace")
+    record LimitNamespace(
+            String namespace, int fromRevision, @Nullable RateLimit limit) implements ToNamespace<Reply.Namespace> {}
 
     /**
      * Lists, in order, the tables after {@code after} whose home is the shard that holds {@code position}.
@@ -373,6 +393,20 @@ public sealed interface Call<R extends Reply> {
             List<Merge> merges,
             @Nullable String listKey,
             long incarnation) implements ToTablet<Reply.Done>, BetweenShards {}
+
+    /** Gives a namespace's rules to the shard that holds {@code position}. */
+    @JsonTypeName("install_namespace")
+    record InstallNamespace(long position, NamespaceRules rules, long incarnation)
+            implements Routed<Reply.ShardEnd>, BetweenShards {}
+
+    /** Tells the shard that keeps a namespace's pace how much of its time the sender has used, under that revision's limit. */
+    @JsonTypeName("spend")
+    record Spend(String namespace, int revision, long nanos) implements Routed<Reply.Pause>, BetweenNodes {
+        @Override
+        public long position() {
+            return HashSpace.positionOf(namespace);
+        }
+    }
 
     /** A home asks another tablet for its part of a {@link TableStats}. */
     @JsonTypeName("measure_tablet")

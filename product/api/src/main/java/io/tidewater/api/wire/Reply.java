@@ -12,6 +12,7 @@ import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.Ranking;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
@@ -87,6 +88,17 @@ public sealed interface Reply {
     /** The tables and namespaces of one shard that may stand out in the cluster. */
     @JsonTypeName("shard_measure")
     record ShardMeasure(List<Activity> tables, List<Activity> namespaces) implements Reply {}
+
+    @JsonTypeName("namespace")
+    record Namespace(NamespaceRules rules) implements Reply {}
+
+    /** One shard has done its part. The next starts at {@code end}. */
+    @JsonTypeName("shard_end")
+    record ShardEnd(long end) implements Reply {}
+
+    /** The time that was spent is the namespace's only after this long. */
+    @JsonTypeName("pause")
+    record Pause(long nanos) implements Reply {}
 
     /** One shard's tables. The next shard starts at {@code end}. */
     @JsonTypeName("tables")

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
@@ -18,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,6 +49,9 @@ public final class CheckpointCommand extends ClientAction {
     @Parameters(paramLabel = "TABLE", arity = "0..*", description = "The tables, which are checkpointed side by side.")
     private List<TableName> tables = new ArrayList<>();
 
+    @Option(names = "--namespace", paramLabel = "NAMESPACE", description = "Checkpoint every table of this namespace.")
+    private @Nullable String namespace;
+
     @Option(
             names = "--timeout",
             paramLabel = "DURATION",
@@ -59,12 +66,14 @@ public final class CheckpointCommand extends ClientAction {
 
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
-        if (tables.isEmpty() == (resume == null)) {
-            throw badUsage("name the tables, or give --resume FILE, but not both");
+        if ((tables.isEmpty() && namespace == null) == (resume == null)) {
+            throw badUsage("name the tables or their --namespace, or give --resume FILE, but not both");
         }
+        long start = System.nanoTime();
         var waits = new Waits(terminal);
         var receipts = new LinkedHashMap<TableName, CompletableFuture<Receipt>>();
-        for (TableName table : tables) {
+        List<TableName> listed = namespace == null ? List.of() : listTables(namespace, session);
+        for (TableName table : Stream.concat(tables.stream(), listed.stream()).toList()) {
             receipts.computeIfAbsent(table, _ -> session.checkpoints().checkpoint(table, waits));
         }
         for (Ticket ticket : resume == null ? List.<Ticket>of() : TicketFile.read(resume, terminal)) {
@@ -74,7 +83,11 @@ public final class CheckpointCommand extends ClientAction {
             waits.sealed(ticket);
             receipts.put(ticket.table(), session.checkpoints().finish(ticket, waits));
         }
-        awaitAll(receipts, waits);
+        awaitAll(receipts, waits, start);
+        listed.stream()
+                .filter(table -> !tables.contains(table))
+                .forEach(table ->
+                        receipts.computeIfPresent(table, (_, receipt) -> wasDropped(receipt) ? null : receipt));
 
         List<TableName> unfinished = unfinished(receipts);
         receipts.forEach((table, receipt) -> {
@@ -94,9 +107,21 @@ public final class CheckpointCommand extends ClientAction {
         return Exit.DONE;
     }
 
-    private void awaitAll(Map<TableName, CompletableFuture<Receipt>> receipts, Waits waits) {
+    private List<TableName> listTables(String of, Session session) {
+        CompletableFuture<List<TableName>> listing = session.tables().forEachIn(of, Futures::completed);
+        if (timeout != null && !Session.endsWithin(listing, timeout)) {
+            throw new Unfinished("the tables of " + of + " were not listed in time. Running this again is safe.");
+        }
+        return session.await(listing);
+    }
+
+    private static boolean wasDropped(CompletableFuture<Receipt> receipt) {
+        return receipt.isCompletedExceptionally()
+                && TidewaterException.from(receipt.exceptionNow()).code() == ErrorCode.NO_SUCH_TABLE;
+    }
+
+    private void awaitAll(Map<TableName, CompletableFuture<Receipt>> receipts, Waits waits, long start) {
         var all = CompletableFuture.allOf(receipts.values().toArray(CompletableFuture<?>[]::new));
-        long start = System.nanoTime();
         Duration left = timeout == null ? TICK : timeout;
         while (!Session.endsWithin(all, left.compareTo(TICK) < 0 ? left : TICK)) {
             Duration waited = Duration.ofNanos(System.nanoTime() - start);

@@ -12,6 +12,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
 import io.tidewater.server.settings.Spelling;
@@ -55,6 +56,10 @@ public final class Session implements AutoCloseable {
 
     public Tables tables() {
         return client.async().tables();
+    }
+
+    public Namespaces namespaces() {
+        return client.async().namespaces();
     }
 
     public Streams streams() {

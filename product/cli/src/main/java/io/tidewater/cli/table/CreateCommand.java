@@ -2,6 +2,7 @@ package io.tidewater.cli.table;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
@@ -9,10 +10,13 @@ import io.tidewater.cli.rows.Input;
 import io.tidewater.cli.rows.InputFlags;
 import io.tidewater.cli.rows.Notes;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.client.table.Tables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,6 +57,9 @@ final class CreateCommand extends ClientAction {
             description = "Columns or Iceberg transforms, such as 'day(at), bucket(16, id)'.")
     private List<String> partitionBy = new ArrayList<>();
 
+    @Option(names = "--if-not-exists", description = "Succeed if the table exists already, and leave it as it is.")
+    private boolean ifNotExists;
+
     @Mixin
     private InputFlags inputFlags;
 
@@ -61,9 +68,17 @@ final class CreateCommand extends ClientAction {
         List<String> transforms = partitionBy.stream()
                 .flatMap(list -> List.of(list.strip().split(BETWEEN_TRANSFORMS)).stream())
                 .toList();
-        var created =
-                Description.of(session.await(session.tables().create(table, schema(terminal), tablets, transforms)));
-        return report(terminal, created, "Created " + table + ".\n\n" + created.columnList());
+        Schema schema = schema(terminal);
+        Supplier<CompletableFuture<Reply.Table>> create =
+                () -> session.tables().create(table, schema, tablets, transforms);
+        Tables.Creation outcome = ifNotExists
+                ? session.await(session.tables().unlessItExists(table, create))
+                : new Tables.Creation(session.await(create.get()), true);
+        var described = Description.of(outcome.table());
+        return report(
+                terminal,
+                described,
+                (outcome.isNew() ? "Created " + table : table + " exists already") + ".\n\n" + described.columnList());
     }
 
     private Schema schema(Terminal terminal) throws IOException {

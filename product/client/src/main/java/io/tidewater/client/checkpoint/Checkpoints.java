@@ -9,6 +9,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.stream.OpenWriters;
+import io.tidewater.client.table.Tables;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
 import java.util.ArrayList;
@@ -76,6 +77,11 @@ public final class Checkpoints {
                                         .toList(),
                                 scheduler)
                         .thenCompose(operation::all));
+    }
+
+    /** Checkpoints every table of the namespace, as {@link Tables#forEachIn} finds them. */
+    public CompletableFuture<List<Receipt>> checkpointNamespace(String namespace, CheckpointListener listener) {
+        return new Tables(caller, scheduler).forEachIn(namespace, table -> checkpoint(table, listener));
     }
 
     /** The first step alone. It triggers no pass. */

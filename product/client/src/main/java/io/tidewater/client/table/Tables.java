@@ -7,19 +7,29 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.protocol.routing.Operation;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, finds, changes and drops tables. A change is durable when its future completes. Thread-safe. */
 public final class Tables {
+    private static final int TABLES_AT_ONCE = 2_000;
+
+    /** A table, and whether this call made it. */
+    public record Creation(Reply.Table table, boolean isNew) {}
+
     private final Caller caller;
     private final Scheduler scheduler;
 
@@ -32,6 +42,62 @@ public final class Tables {
     public CompletableFuture<Reply.Table> create(
             TableName table, Schema schema, int tablets, List<String> partitionBy) {
         return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), schema, tablets, partitionBy));
+    }
+
+    /** Gives what {@code create} makes, or else the table that has the name, as it is. */
+    public CompletableFuture<Creation> unlessItExists(
+            TableName table, Supplier<CompletableFuture<Reply.Table>> create) {
+        return Operation.run(caller, operation -> unlessItExists(operation, table, create));
+    }
+
+    private static CompletableFuture<Creation> unlessItExists(
+            Operation operation, TableName table, Supplier<CompletableFuture<Reply.Table>> create) {
+        return operation
+                .adopt(create.get())
+                .thenApply(made -> new Creation(made, true))
+                .exceptionallyCompose(Futures.on(
+                        ErrorCode.TABLE_EXISTS,
+                        () -> operation
+                                .call(new Call.DescribeTable(table))
+                                .thenApply(found -> new Creation(found, false))
+                                .exceptionallyCompose(Futures.on(
+                                        ErrorCode.NO_SUCH_TABLE, () -> unlessItExists(operation, table, create)))));
+    }
+
+    /**
+     * Does the same work on each of the namespace's tables, many at a time, and gives the results in the order of their names. It leaves
+     * out a table that is dropped meanwhile. A namespace without tables fails as {@code no_such_table}, since it is likely misspelt.
+     */
+    public <T> CompletableFuture<List<T>> forEachIn(String namespace, Function<TableName, CompletableFuture<T>> work) {
+        return Operation.run(
+                caller,
+                operation -> operation
+                        .adopt(list(TableName.requireNamespace(namespace), null, null, Integer.MAX_VALUE))
+                        .thenCompose(names -> {
+                            if (names.isEmpty()) {
+                                throw new TidewaterException(
+                                        ErrorCode.NO_SUCH_TABLE, "namespace " + namespace + " has no tables");
+                            }
+                            var results = new ArrayList<T>();
+                            CompletableFuture<Void> done = Futures.done();
+                            for (int first = 0; first < names.size(); first += TABLES_AT_ONCE) {
+                                List<TableName> some =
+                                        names.subList(first, Math.min(names.size(), first + TABLES_AT_ONCE));
+                                done = done.thenComposeAsync(
+                                                earlier -> operation.all(some.stream()
+                                                        .map(table -> unlessDropped(operation.adopt(work.apply(table))))
+                                                        .toList()),
+                                                scheduler)
+                                        .thenAccept(each -> each.forEach(result -> result.ifPresent(results::add)));
+                            }
+                            return done.thenApply(all -> List.copyOf(results));
+                        }));
+    }
+
+    private static <T> CompletableFuture<Optional<T>> unlessDropped(CompletableFuture<T> work) {
+        return work.thenApply(Optional::of)
+                .exceptionallyCompose(
+                        Futures.on(ErrorCode.NO_SUCH_TABLE, () -> Futures.completed(Optional.<T>empty())));
     }
 
     public CompletableFuture<Reply.Table> describe(TableName table) {

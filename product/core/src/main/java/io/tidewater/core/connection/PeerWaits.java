@@ -1,13 +1,17 @@
 package io.tidewater.core.connection;
 
+import io.tidewater.api.wire.Call;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** How long the calls that this node passes on wait at each peer. Calls that ask to wait are left out. Thread-safe. */
 public final class PeerWaits {
     private Map<String, Sample> ended = new TreeMap<>();
     private final Map<Object, Oldest> unanswered = new HashMap<>();
+    private final Set<String> limitedNamespaces = ConcurrentHashMap.newKeySet();
 
     /**
      * One peer's waits.
@@ -32,6 +36,17 @@ public final class PeerWaits {
         ended = new TreeMap<>();
         unanswered.values().forEach(call -> samples.merge(call.peer, new Sample(0, 0, call.nanos), Sample::plus));
         return samples;
+    }
+
+    /** The node's shards keep this up to date. */
+    public Set<String> limitedNamespaces() {
+        return limitedNamespaces;
+    }
+
+    /** Whether the append may be held by an admin's limit, which says nothing of the peer's speed. */
+    boolean mayBeThrottled(Call.Append append) {
+        return !limitedNamespaces.isEmpty()
+                && limitedNamespaces.contains(append.table().namespace());
     }
 
     synchronized void report(Object connection, String peer, Sample sample) {

@@ -90,7 +90,7 @@ public final class Relay {
     public void pass(Route route, long position, Call.Append append, Sender sender) {
         Room room = rooms.isEmpty() ? null : rooms.remove(sender);
         if (room == null) {
-            var passed = appends.begin(route, position, true, sender);
+            var passed = appends.begin(route, position, !node.waits().mayBeThrottled(append), sender);
             if (passed != null) {
                 lanes.send(passed.owner(), append, passed.reply);
             }

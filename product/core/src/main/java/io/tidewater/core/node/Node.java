@@ -93,7 +93,14 @@ public final class Node {
         });
         this.pools = new Pools(settings, env);
         this.knownTablets = pools.schemas()::find;
-        this.services = new NodeServices(env, settings, counters, router, new Stalls(env.loop()), inbox::drain);
+        this.services = new NodeServices(
+                env,
+                settings,
+                counters,
+                router,
+                new Stalls(env.loop()),
+                inbox::drain,
+                relaying.waits().limitedNamespaces());
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */

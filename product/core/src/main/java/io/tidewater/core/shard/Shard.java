@@ -26,6 +26,7 @@ import io.tidewater.core.shard.deletion.TrashCollector;
 import io.tidewater.core.shard.ingest.Admission;
 import io.tidewater.core.shard.ingest.Backpressure;
 import io.tidewater.core.shard.ingest.OfferedLoad;
+import io.tidewater.core.shard.ingest.Throttles;
 import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.merge.Stager;
@@ -69,6 +70,8 @@ public final class Shard {
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
     private final StatsCalls stats;
+    private final NamespaceCalls namespaces;
+    private final Throttles throttles;
     private final TransactionCalls transactions;
     private @Nullable CompletableFuture<Void> splitting;
 
@@ -100,7 +103,8 @@ public final class Shard {
         context.chores().repeat(context.settings().sweepInterval(), context::lookForSuccessor);
         new AncestorCleaner(context).start();
         var backpressure = new Backpressure(context, leases.rows(), mergeTrigger);
-        admission = new Admission(context, leases.rows(), backpressure, load);
+        throttles = new Throttles(context, node.limitedNamespaces());
+        admission = new Admission(context, leases.rows(), backpressure, load, throttles);
         new StallMonitor(context, merger, admission).start();
         lacks = new Scrubber(context);
         lacks.start();
@@ -119,6 +123,8 @@ public final class Shard {
         var waits = new CheckpointWaits(node.env().loop());
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, waits);
         stats = new StatsCalls(context, lookup, waits);
+        namespaces = new NamespaceCalls(context);
+        namespaces.start();
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
@@ -218,6 +224,11 @@ public final class Shard {
             case Call.TableStats call -> stats.ofTable(call);
             case Call.MeasureTablet call -> stats.ofTablet(call);
             case Call.MeasureShard call -> stats.ofShard(call);
+            case Call.DescribeNamespace call -> namespaces.describe(call);
+            case Call.LimitNamespace call ->
+                namespaces.change(call.namespace(), call.fromRevision(), rules -> rules.withLimit(call.limit()));
+            case Call.InstallNamespace call -> namespaces.install(call);
+            case Call.Spend call -> Futures.completed(throttles.spend(call));
             case Call.CreateTable call -> tables.create(call);
             case Call.DescribeTable call ->
                 tables.describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()));

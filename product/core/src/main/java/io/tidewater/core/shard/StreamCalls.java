@@ -186,6 +186,7 @@ final class StreamCalls {
     }
 
     private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
+        admission.decoded(call, sent);
         if (call.purpose() == Call.Append.Purpose.PART) {
             Optional<Outcome.Refused> outdated = tablet.formerSchemas().obstacleTo(sent.schemaId());
             if (outdated.isPresent()) {

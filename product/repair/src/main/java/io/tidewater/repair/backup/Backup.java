@@ -13,6 +13,7 @@ import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.port.BaseCopier;
@@ -27,13 +28,16 @@ import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -62,6 +66,7 @@ public final class Backup implements Source.Sink {
     private final AtomicInteger parts = new AtomicInteger();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
+    private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
 
     private Backup(ObjectStore backup, Workshop shop, Stock stock, long run) {
         this.backup = backup;
@@ -142,6 +147,9 @@ public final class Backup implements Source.Sink {
                 .thenAccept(last -> last.ifPresent(
                         earlier -> source.requirePassed(earlier.result().logEnds())))
                 .thenCompose(_ -> source.copyTo(this))
+                .thenCompose(_ -> namespaces.isEmpty()
+                        ? Futures.done()
+                        : store(new IndexPart(List.of(), List.of(), SavedNamespace.newestOf(namespaces.stream()))))
                 .whenComplete((_, _) -> stock.close())
                 .thenCompose(_ -> swept)
                 .thenCompose(_ -> runs.finish(
@@ -156,6 +164,11 @@ public final class Backup implements Source.Sink {
         return runs.hasEntryAfter(run + 1)
                 .thenCompose(followed ->
                         followed ? Futures.done() : stock.prune().thenCompose(_ -> runs.trimThrough(finished)));
+    }
+
+    @Override
+    public void keep(Collection<SavedNamespace> some) {
+        namespaces.addAll(some);
     }
 
     @Override
@@ -310,14 +323,18 @@ public final class Backup implements Source.Sink {
 
     private CompletableFuture<Void> index(
             List<IndexPart.IndexedTable> some, Map<String, CompletableFuture<Copy>> packs) {
-        var part = new IndexPart(
+        return store(new IndexPart(
                 some,
                 some.stream()
                         .flatMap(table -> Index.imageOf(table).ranges().stream())
                         .map(Generation.PackRange::key)
                         .distinct()
                         .map(key -> Objects.requireNonNull(packs.get(key)).join())
-                        .toList());
+                        .toList(),
+                List.of()));
+    }
+
+    private CompletableFuture<Void> store(IndexPart part) {
         stock.keep(part);
         String key = IndexPart.keyOf(run, parts.getAndIncrement());
         return Futures.supplyAsync(() -> Envelope.BACKUP.write(part), shop.background())

@@ -83,6 +83,7 @@ public final class BackupSource implements Source {
         return Index.read(backup, run.number(), number, shop)
                 .handle((part, failure) -> {
                     if (failure == null) {
+                        sink.keep(part.namespaces());
                         return sink.copy(new Part(part));
                     }
                     sink.lose(new Loss(

@@ -92,9 +92,13 @@ public final class ClusterSource implements Source {
         return reader.follow(shard, _ -> {}, sink::lose)
                 .read()
                 .thenComposeAsync(
-                        manifests -> manifests.getFirst().isSplit()
-                                ? Futures.completed(shard.children())
-                                : copy(singleTablesIn(manifests), sink).thenApply(_ -> List.of()),
+                        manifests -> {
+                            manifests.forEach(
+                                    manifest -> sink.keep(manifest.namespaces().values()));
+                            return manifests.getFirst().isSplit()
+                                    ? Futures.completed(shard.children())
+                                    : copy(singleTablesIn(manifests), sink).thenApply(_ -> List.of());
+                        },
                         shop.background());
     }
 

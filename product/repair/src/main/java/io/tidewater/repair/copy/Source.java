@@ -7,7 +7,9 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.StagedBatch;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ public interface Source {
     interface Sink {
         /** Ends once it has copied each table, or has been told by {@link Batch#isLost} that it will come again. */
         CompletableFuture<Void> copy(Batch batch);
+
+        /** Namespaces' rules, of which it may be given several copies and revisions. */
+        void keep(Collection<SavedNamespace> namespaces);
 
         /** For a loss that is not of one table's objects. It may throw, to end the copying. */
         void lose(Loss loss);

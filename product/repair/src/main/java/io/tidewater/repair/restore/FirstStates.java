@@ -7,6 +7,7 @@ import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
@@ -105,7 +106,7 @@ final class FirstStates {
     }
 
     /** What was stored in vain is the first shard's garbage, so a restore itself deletes nothing. */
-    synchronized Snapshot of(ShardId id, long position, long nowMillis) {
+    synchronized Snapshot of(ShardId id, long position, long nowMillis, List<SavedNamespace> namespaces) {
         Shard shard = shardNamed(id);
         return new Snapshot(
                 id,
@@ -129,7 +130,8 @@ final class FirstStates {
                         .map(pack -> new Snapshot.Pack(pack.getKey(), pack.getValue()))
                         .toList(),
                 List.copyOf(shard.schemas.keySet()),
-                List.copyOf(shard.tablets));
+                List.copyOf(shard.tablets),
+                namespaces);
     }
 
     private Shard shardNamed(ShardId id) {

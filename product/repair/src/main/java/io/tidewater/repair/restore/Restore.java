@@ -9,6 +9,7 @@ import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.repair.copy.Runs;
@@ -16,6 +17,7 @@ import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +50,7 @@ public final class Restore implements Source.Sink {
     private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
+    private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
 
     private Restore(NewCluster cluster, Workshop shop) {
         this.cluster = cluster;
@@ -160,7 +163,8 @@ public final class Restore implements Source.Sink {
                                         () -> states.of(
                                                         shard,
                                                         position,
-                                                        shop.loop().wallMillis())
+                                                        shop.loop().wallMillis(),
+                                                        SavedNamespace.newestOf(namespaces.stream()))
                                                 .encode(),
                                         shop.background())
                                 .thenCompose(
@@ -176,6 +180,11 @@ public final class Restore implements Source.Sink {
                 losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
                 List.of(),
                 cursors.ahead());
+    }
+
+    @Override
+    public void keep(Collection<SavedNamespace> some) {
+        namespaces.addAll(some);
     }
 
     @Override

@@ -48,7 +48,7 @@ public final class AuditLog {
     private static boolean isLogged(Call<?> call) {
         return switch (call) {
             case Call.ChangeTable change -> !change.dryRun();
-            case Call.DropTable _ -> true;
+            case Call.LimitNamespace _, Call.DropTable _ -> true;
             default -> false;
         };
     }

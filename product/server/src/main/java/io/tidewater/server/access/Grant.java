@@ -56,6 +56,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
                     top.namespaces().forEach(namespace -> require(Role.READ, namespace));
                 }
             }
+            case Call.DescribeNamespace describe -> require(Role.READ, describe.namespace());
             case Call.ConvertRows convert -> require(Role.WRITE, convert.table().namespace());
             case Call.GetRoutes _, Call.GetStatus _ -> {}
             default -> require(Role.ADMIN, EVERYWHERE);

@@ -114,6 +114,7 @@ public final class CallRules {
                     top.namespaces().forEach(TableName::requireNamespace);
                 }
             }
+            case Call.ToNamespace<?> to -> TableName.requireNamespace(to.namespace());
             case Call.ConvertRows convert -> schema(convert.schema());
             case Call.DropTable drop -> tableId(drop.tableId());
             case Call.ListStreams list -> tableId(list.tableId());

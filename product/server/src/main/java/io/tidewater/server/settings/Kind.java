@@ -33,7 +33,7 @@ public record Kind<T>(String unit, String expected, Function<String, T> parser, 
             new Kind<>("N", "a whole number above 0", text -> Math.toIntExact(positive(Long.parseLong(text))));
     static final Kind<Integer> COUNT_OR_ZERO = new Kind<>(
             "N", "a whole number", text -> text.equals("0") ? 0 : COUNT.parser().apply(text));
-    static final Kind<Long> SIZE = new Kind<>(
+    public static final Kind<Long> SIZE = new Kind<>(
             "SIZE",
             "a size such as 512KiB, 64MiB or 2GiB",
             text -> positive(quantity(text, BYTES)),

@@ -10,6 +10,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -23,6 +24,8 @@ public final class CheckpointsApi {
     /** Saves a caller without a client from working out the name. */
     record Checkpointed(@JsonUnwrapped Receipt receipt, String pinnedName) {}
 
+    record Receipts(List<Checkpointed> receipts) {}
+
     private final ClientLogic client;
 
     public CheckpointsApi(ClientLogic client) {
@@ -32,6 +35,7 @@ public final class CheckpointsApi {
     public List<Endpoint> endpoints() {
         return List.of(
                 Endpoint.of("POST", "/v1/tables/{table}/checkpoint", waiting(this::checkpoint)),
+                Endpoint.of("POST", "/v1/namespaces/{namespace}/checkpoint", waiting(this::checkpointNamespace)),
                 Endpoint.of("POST", "/v1/tables/{table}/seal", waiting(this::seal)),
                 Endpoint.of("POST", "/v1/tables/{table}/compact", waiting(this::compact)));
     }
@@ -48,6 +52,15 @@ public final class CheckpointsApi {
                     ErrorCode.BAD_TICKET, "the ticket is for " + ticket.table() + ", not " + table);
         }
         return answer(exchange.await(client.checkpoints(exchange).finish(ticket)));
+    }
+
+    private Answer checkpointNamespace(Exchange exchange) {
+        String namespace = exchange.parameters().only().path("namespace");
+        List<Receipt> receipts =
+                exchange.await(client.checkpoints(exchange).checkpointNamespace(namespace, CheckpointListener.NONE));
+        return Answer.json(new Receipts(receipts.stream()
+                .map(receipt -> new Checkpointed(receipt, PinnedName.of(receipt)))
+                .toList()));
     }
 
     private static Answer answer(Receipt receipt) {

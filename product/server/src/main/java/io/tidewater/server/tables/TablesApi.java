@@ -22,6 +22,8 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,8 @@ public final class TablesApi {
             @Nullable String columns,
             @Nullable Schema schema,
             @Nullable Integer tablets,
-            @Nullable List<String> partitionBy) {}
+            @Nullable List<String> partitionBy,
+            boolean ifNotExists) {}
 
     /** Has one field that names a change, with the {@code type} or the new name if that needs one. */
     record Change(
@@ -87,13 +90,17 @@ public final class TablesApi {
         if (schema == null || (wanted.columns() != null && wanted.schema() != null)) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "give either \"columns\" or \"schema\"");
         }
-        var created = client.tables(exchange)
+        Supplier<CompletableFuture<Reply.Table>> create = () -> client.tables(exchange)
                 .create(
                         wanted.table(),
                         schema,
                         requireNonNullElse(wanted.tablets(), 1),
                         requireNonNullElse(wanted.partitionBy(), List.of()));
-        return Answer.json(201, exchange.await(created));
+        if (!wanted.ifNotExists()) {
+            return Answer.json(201, exchange.await(create.get()));
+        }
+        Tables.Creation outcome = exchange.await(client.tables(exchange).unlessItExists(wanted.table(), create));
+        return Answer.json(outcome.isNew() ? 201 : 200, outcome.table());
     }
 
     private Answer list(Exchange exchange) {

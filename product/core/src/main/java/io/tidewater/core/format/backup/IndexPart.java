@@ -3,6 +3,7 @@ package io.tidewater.core.format.backup;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedDefinition;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTransaction;
@@ -14,8 +15,9 @@ import java.util.stream.Stream;
  * Some tables of a backup, and where their objects are.
  *
  * @param packs those that any of these tables has rows in
+ * @param namespaces the rules of all namespaces, in a part of their own
  */
-public record IndexPart(List<IndexedTable> tables, List<Copy> packs) {
+public record IndexPart(List<IndexedTable> tables, List<Copy> packs, List<SavedNamespace> namespaces) {
     public static final String FOLDER = "index/";
 
     /**

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
     @JsonSubTypes.Type(value = LogRecord.Retired.class, name = "retired"),
     @JsonSubTypes.Type(value = LogRecord.Packed.class, name = "packed"),
+    @JsonSubTypes.Type(value = LogRecord.Ruled.class, name = "ruled"),
     @JsonSubTypes.Type(value = LogRecord.Filed.class, name = "filed"),
     @JsonSubTypes.Type(value = LogRecord.Swept.class, name = "swept"),
     @JsonSubTypes.Type(value = LogRecord.Released.class, name = "released"),
@@ -257,6 +258,9 @@ public sealed interface LogRecord {
 
     /** No descendant of this split shard uses its packs any more. */
     record Released(String ancestor) implements LogRecord {}
+
+    /** Sets a namespace's rules, unless the shard has later ones. */
+    record Ruled(SavedNamespace namespace) implements LogRecord {}
 
     /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
     record Ration(@Nullable Long bytes) implements LogRecord {}

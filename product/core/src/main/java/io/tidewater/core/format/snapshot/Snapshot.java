@@ -11,6 +11,7 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedNamespace;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ public record Snapshot(
         List<String> garbageFiles,
         List<Pack> packs,
         List<Schema> schemas,
-        List<SavedTablet> tablets) {
+        List<SavedTablet> tablets,
+        List<SavedNamespace> namespaces) {
     @Override
     public Chain chain() {
         return Objects.requireNonNullElse(chain, Chain.UNLINKED);
@@ -75,7 +77,7 @@ public record Snapshot(
     private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences, Chain chain) {
         return new Snapshot(
                 shard, position, 0, 0, null, split, 0, null, null, fences, chain, List.of(), List.of(), List.of(),
-                List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+                List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** Whether this is a split shard's last state, from which its children start. */
@@ -110,7 +112,8 @@ public record Snapshot(
                 heir ? garbageFiles : List.of(),
                 packs,
                 schemas,
-                own);
+                own,
+                namespaces);
     }
 
     /** Leaves out the rows that are only in the log. It may be stored once later records have packed or merged them. */
@@ -135,7 +138,8 @@ public record Snapshot(
                 garbageFiles,
                 packs,
                 schemas,
-                tablets.stream().map(SavedTablet::withoutRows).toList());
+                tablets.stream().map(SavedTablet::withoutRows).toList(),
+                namespaces);
     }
 
     /** It lies with the log that follows it. */

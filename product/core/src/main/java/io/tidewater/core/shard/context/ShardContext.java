@@ -152,10 +152,17 @@ public final class ShardContext {
 
     /** Calls another shard, through any changes of its owner. */
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
-        if (log.isClosed()) {
-            return Futures.failed(log.moved());
-        }
-        CompletableFuture<R> reply = caller.call(call);
+        return log.isClosed() ? Futures.failed(log.moved()) : track(caller.call(call));
+    }
+
+    /** The same, given up after a while. */
+    public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call, Duration patience) {
+        return log.isClosed()
+                ? Futures.failed(log.moved())
+                : track(env.loop().cancelAfter(patience, caller.call(call)));
+    }
+
+    private <R> CompletableFuture<R> track(CompletableFuture<R> reply) {
         calls.add(reply);
         return resume(reply).whenComplete((_, _) -> calls.remove(reply));
     }

@@ -6,6 +6,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.log.ShardLog.Pace;
@@ -54,17 +55,20 @@ public final class Admission {
     private final RowMemory memory;
     private final Backpressure backpressure;
     private final OfferedLoad load;
+    private final Throttles throttles;
     private final Map<TabletRef, Line> lines = new LinkedHashMap<>();
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
     private long letIn;
 
-    public Admission(ShardContext context, RowMemory memory, Backpressure backpressure, OfferedLoad load) {
+    public Admission(
+            ShardContext context, RowMemory memory, Backpressure backpressure, OfferedLoad load, Throttles throttles) {
         this.context = context;
         this.memory = memory;
         this.backpressure = backpressure;
         this.load = load;
+        this.throttles = throttles;
         context.log().onClose(() -> List.copyOf(lines.values()).forEach(Line::sendOn));
     }
 
@@ -84,8 +88,10 @@ public final class Admission {
      */
     public @Nullable CompletableFuture<Reply> enter(Call.Append call, int bytes, Tablet tablet, Sender sender) {
         Line line = lines.isEmpty() ? null : lines.get(tablet.ref());
-        if ((line == null || line.waiting.isEmpty()) && backpressure.obstacleFor(tablet, bytes) == null) {
-            memory.letIn(tablet.ref().table(), bytes);
+        if ((line == null || line.waiting.isEmpty())
+                && closedThrottleOf(call.table()) == null
+                && backpressure.obstacleFor(tablet, bytes) == null) {
+            count(tablet.ref().table(), bytes, call.rows().length);
             return null;
         }
         return lineOf(tablet.ref()).join(new Waiter(call.stream(), bytes, false, sender::hasLeft));
@@ -99,6 +105,14 @@ public final class Admission {
         CompletableFuture<Reply> outcome = line.join(ask);
         over.thenRun(() -> line.withdraw(ask));
         return outcome;
+    }
+
+    /** Counts a batch against its namespace's limit, now that its rows are known. */
+    public void decoded(Call.Append call, LogRecord.Append batch) {
+        Throttle throttle = throttles.of(call.table());
+        if (throttle != null) {
+            throttle.decoded(call.rows().length, batch.rows(), batch.batch().length);
+        }
     }
 
     /** For a batch that was let in by its size as sent, and is about to grow: its refusal, if the room has gone since. */
@@ -122,7 +136,7 @@ public final class Admission {
                 .or(() -> Optional.ofNullable(recent ? lastRefusal : null))
                 .map("appends are told to wait, because "::concat)
                 .or(() -> lines.values().stream()
-                        .filter(Line::hasWaitedLong)
+                        .filter(line -> !line.waitsOnPurpose() && line.hasWaitedLong())
                         .findFirst()
                         .map(line -> "appends to " + line.table() + " have waited over " + WORTH_TELLING.toSeconds()
                                 + " s, because " + line.cause()));
@@ -131,10 +145,24 @@ public final class Admission {
     public List<Wait> waits() {
         List.copyOf(lines.values()).forEach(Line::forgetIfIdle);
         var byTable = new LinkedHashMap<TableName, Wait>();
-        lines.values()
+        lines.values().stream()
+                .filter(line -> !line.waitsOnPurpose())
                 .forEach(line ->
                         byTable.putIfAbsent(line.table(), new Wait(line.table(), line.lastLetIn, line.cause())));
         return List.copyOf(byTable.values());
+    }
+
+    private void count(TableName table, int bytes, int sentBytes) {
+        memory.letIn(table, bytes);
+        Throttle throttle = throttles.of(table);
+        if (throttle != null) {
+            throttle.letIn(sentBytes);
+        }
+    }
+
+    private @Nullable Throttle closedThrottleOf(TableName table) {
+        Throttle throttle = throttles.of(table);
+        return throttle != null && throttle.isClosed() ? throttle : null;
     }
 
     private Line lineOf(TabletRef tablet) {
@@ -199,6 +227,10 @@ public final class Admission {
         private long promisedBytes;
         private @Nullable String obstacle;
         private boolean refusing;
+        /** It waits for its namespace's limit, and meanwhile not for memory. */
+        private boolean throttled;
+
+        private boolean watchingThrottle;
         private long movedNanos;
         private long keptUntilNanos = now();
         private long lastLetIn = letIn;
@@ -214,7 +246,7 @@ public final class Admission {
 
         @Override
         public boolean isEmpty() {
-            return waiting.isEmpty();
+            return waiting.isEmpty() || throttled;
         }
 
         @Override
@@ -228,7 +260,7 @@ public final class Admission {
             waitingBytes += waiter.bytes;
             if (first) {
                 movedNanos = refusing ? movedNanos : now();
-                if (!takeTurn()) {
+                if (!takeTurn() && !throttled) {
                     memory.await(this);
                 }
             }
@@ -240,7 +272,7 @@ public final class Admission {
 
         @Override
         public boolean takeTurn() {
-            if (waiting.isEmpty()) {
+            if (isEmpty() || awaitsThrottle()) {
                 return false;
             }
             // It is left to the append to find out what has become of a tablet that is not here.
@@ -258,11 +290,56 @@ public final class Admission {
             var turn = waiting.firstEntry();
             waiting.putLast(turn.getKey(), turn.getValue());
             long left = Math.min(Turn.BYTES, memory.mostForATablet());
-            while (left >= 0 && !turn.getValue().isEmpty()) {
+            while (left >= 0 && !turn.getValue().isEmpty() && closedThrottleOf(table()) == null) {
                 left -= Turn.costOf(turn.getValue().getFirst().bytes);
                 admit(turn.getValue().getFirst());
             }
             return true;
+        }
+
+        private boolean awaitsThrottle() {
+            Throttle closed = closedThrottleOf(table());
+            if (closed != null) {
+                throttled = true;
+                obstacle = null;
+                closed.await(this::resume);
+                watchThrottle();
+            }
+            return throttled;
+        }
+
+        private void resume() {
+            throttled = false;
+            movedNanos = now();
+            boolean moved = true;
+            while (moved) {
+                moved = takeTurn();
+            }
+            if (!isEmpty()) {
+                memory.await(this);
+            }
+        }
+
+        /** Its writers hear why they wait before their calls' deadline. It keeps its place for when they come again. */
+        private void watchThrottle() {
+            if (throttled && !watchingThrottle) {
+                watchingThrottle = true;
+                context.chores().after(WORTH_TELLING, () -> {
+                    watchingThrottle = false;
+                    if (throttled && now() - movedNanos > LONGEST_STANDSTILL.toNanos()) {
+                        var busy = Reply.Failure.of(
+                                ErrorCode.BUSY,
+                                "namespace " + table().namespace() + " is being written faster than its limit");
+                        takeAll().forEach(waiter -> waiter.outcome.complete(busy));
+                    }
+                    watchThrottle();
+                });
+            }
+        }
+
+        /** An admin's limit is no fault, and no stall. */
+        boolean waitsOnPurpose() {
+            return obstacle == null && throttles.of(table()) != null;
         }
 
         /** Nobody is kept waiting for what has failed: its writers should hear why. */
@@ -283,7 +360,7 @@ public final class Admission {
                 waiter.outcome.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the sender has stopped waiting"));
                 return;
             }
-            memory.letIn(table(), waiter.bytes);
+            count(table(), waiter.bytes, waiter.bytes);
             if (waiter.isAsk) {
                 waiter.addTo(promised);
                 promise(waiter.bytes);
@@ -354,7 +431,7 @@ public final class Admission {
         }
 
         void forgetIfIdle() {
-            if (waiting.isEmpty() && promised.isEmpty() && now() - keptUntilNanos >= 0) {
+            if (waiting.isEmpty() && promised.isEmpty() && !throttled && now() - keptUntilNanos >= 0) {
                 lines.remove(ref, this);
             }
         }

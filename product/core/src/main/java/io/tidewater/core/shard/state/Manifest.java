@@ -4,6 +4,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Chain;
@@ -13,6 +14,7 @@ import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.format.record.TabletRef;
@@ -48,6 +50,7 @@ public final class Manifest implements LogState {
     private final long incarnation;
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
     private final TableNames names = new TableNames();
+    private final Map<String, SavedNamespace> namespaces = new LinkedHashMap<>();
     private final ActiveTablets active = new ActiveTablets();
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
@@ -74,6 +77,7 @@ public final class Manifest implements LogState {
     private @Nullable Long ration;
     private long writerBytes;
     private long tabletsAdded;
+    private long namespaceChanges;
 
     public Manifest(Snapshot saved) {
         shard = saved.shard();
@@ -96,6 +100,7 @@ public final class Manifest implements LogState {
         saved.packs().forEach(holdings::add);
         saved.tablets().forEach(tablet -> add(Tablet.restore(tablet, saved.schemas(), holdings)));
         saved.packs().forEach(holdings::dropIfUnused);
+        saved.namespaces().forEach(this::rule);
     }
 
     @Override
@@ -123,7 +128,8 @@ public final class Manifest implements LogState {
                 garbage.files(),
                 holdings.packs(),
                 List.copyOf(indexes.keySet()),
-                saved);
+                saved,
+                List.copyOf(namespaces.values()));
     }
 
     @Override
@@ -188,6 +194,7 @@ public final class Manifest implements LogState {
             }
             case LogRecord.Creating creating -> ledger.apply(creating);
             case LogRecord.Swept swept -> ledger.apply(swept);
+            case LogRecord.Ruled ruled -> rule(ruled.namespace());
             case LogRecord.Released released -> release(released.ancestor());
             case LogRecord.Ration next -> ration = next.bytes();
         }
@@ -468,6 +475,11 @@ public final class Manifest implements LogState {
         holdings.dropIfUnused(pack);
     }
 
+    private void rule(SavedNamespace next) {
+        namespaces.merge(next.name(), next, (old, _) -> next.replaces(old) ? next : old);
+        namespaceChanges++;
+    }
+
     private void release(String ancestor) {
         for (InheritedPacks estate : List.copyOf(estates)) {
             if (estate.ancestor().name().equals(ancestor)) {
@@ -524,6 +536,21 @@ public final class Manifest implements LogState {
 
     public ActiveTablets active() {
         return active;
+    }
+
+    /** Those that have ever had rules, by name. */
+    public Map<String, SavedNamespace> namespaces() {
+        return Collections.unmodifiableMap(namespaces);
+    }
+
+    public NamespaceRules rulesOf(String namespace) {
+        SavedNamespace saved = namespaces.get(namespace);
+        return saved == null ? NamespaceRules.none(namespace) : saved.restore();
+    }
+
+    /** It rises whenever {@link #namespaces} may have changed. */
+    public long namespaceChanges() {
+        return namespaceChanges;
     }
 
     public TableNames names() {

@@ -7,6 +7,7 @@ import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.ArrayList;
@@ -182,7 +183,8 @@ public final class Reconciler {
                 garbage.files(),
                 mended.packs(),
                 mended.schemas(),
-                mended.tablets());
+                mended.tablets(),
+                SavedNamespace.newestOf(manifests.stream().flatMap(each -> each.namespaces().values().stream())));
     }
 
     /**

@@ -1,0 +1,57 @@
+package io.tidewater.core.format.record;
+
+import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.RateLimit;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@link NamespaceRules} as they are stored.
+ *
+ * @param spreading the shard at position 0 has yet to give them to every other
+ */
+public record SavedNamespace(
+        String name,
+        int revision,
+        @Nullable Long rowsPerSecond,
+        @Nullable Long bytesPerSecond,
+        boolean spreading) {
+
+    public static SavedNamespace of(NamespaceRules rules, boolean spreading) {
+        RateLimit limit = rules.limit();
+        return new SavedNamespace(
+                rules.namespace(),
+                rules.revision(),
+                limit == null ? null : limit.rowsPerSecond(),
+                limit == null ? null : limit.bytesPerSecond(),
+                spreading);
+    }
+
+    /** The newest of each namespace, among those of any shards, for a state that every shard starts from. */
+    public static List<SavedNamespace> newestOf(Stream<SavedNamespace> all) {
+        return all
+                .collect(Collectors.toMap(
+                        SavedNamespace::name,
+                        each -> each,
+                        (one, other) -> other.replaces(one) ? other : one,
+                        TreeMap::new))
+                .values()
+                .stream()
+                .map(newest -> of(newest.restore(), false))
+                .toList();
+    }
+
+    public NamespaceRules restore() {
+        return new NamespaceRules(
+                name,
+                revision,
+                rowsPerSecond == null && bytesPerSecond == null ? null : new RateLimit(rowsPerSecond, bytesPerSecond));
+    }
+
+    public boolean replaces(SavedNamespace old) {
+        return revision > old.revision || (!spreading && restore().equals(old.restore()));
+    }
+}

@@ -1,0 +1,78 @@
+"""Reads and changes namespaces' rules, and works on all of a namespace's tables."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Self, TypeVar
+
+from ._errors import ErrorCode, TidewaterError
+from ._protocol import Message
+from ._router import Router
+from ._tables import Tables
+from ._timing import together
+
+T = TypeVar("T")
+
+_TABLES_AT_ONCE = 2000
+
+
+@dataclass(frozen=True)
+class Namespace:
+    """A namespace's rules. The rates are its limit, where it has one."""
+
+    name: str
+    rows_per_second: int | None
+    bytes_per_second: int | None
+
+    @classmethod
+    def from_rules(cls, rules: Message) -> Self:
+        limit = rules.get("limit") or {}
+        return cls(rules["namespace"], limit.get("rows_per_second"), limit.get("bytes_per_second"))
+
+
+@dataclass(frozen=True)
+class Namespaces:
+    router: Router
+
+    async def describe(self, namespace: str) -> Namespace:
+        return Namespace.from_rules(await self._call(namespace, {"op": "describe_namespace"}))
+
+    async def change(self, namespace: str, call: Message) -> Namespace:
+        """Starts again if another change gets in first."""
+        while True:
+            read = await self._call(namespace, {"op": "describe_namespace"})
+            try:
+                return Namespace.from_rules(await self._call(namespace, call | {"from_revision": read["revision"]}))
+            except TidewaterError as refusal:
+                if refusal.code != ErrorCode.SCHEMA_CONFLICT:
+                    raise
+
+    async def tables(self, namespace: str) -> list[str]:
+        """A namespace without tables is an error, since it is likely misspelt."""
+        if not isinstance(namespace, str):
+            raise TypeError("namespace must be a str")
+        names = await Tables(self.router).names(namespace)
+        if not names:
+            raise TidewaterError(ErrorCode.NO_SUCH_TABLE, f"namespace {namespace} has no tables")
+        return names
+
+    async def _call(self, namespace: str, call: Message) -> Message:
+        rules: Message = (await self.router.call(call | {"namespace": namespace, "position": 0}))["rules"]
+        return rules
+
+
+async def for_each(tables: list[str], work: Callable[[str], Awaitable[T]]) -> list[T]:
+    """The results in order, without those of tables that have been dropped."""
+
+    async def unless_dropped(table: str) -> list[T]:
+        try:
+            return [await work(table)]
+        except TidewaterError as refusal:
+            if refusal.code != ErrorCode.NO_SUCH_TABLE:
+                raise
+            return []
+
+    results: list[T] = []
+    for first in range(0, len(tables), _TABLES_AT_ONCE):
+        for result in await together(map(unless_dropped, tables[first : first + _TABLES_AT_ONCE])):
+            results += result
+    return results
