@@ -25,10 +25,12 @@ def rows_since(table: Table, position: int | None) -> tuple[pa.Table, int | None
         raise LookupError(
             f"snapshot {position} has expired, or the table was made again: start again from the whole table"
         )
+    later = [each for each in table.snapshots() if (each.sequence_number or 0) > (last.sequence_number or 0)]
+    if any(snapshot.summary and snapshot.summary["tidewater.replacement"] for snapshot in later):
+        raise LookupError(f"rows were replaced after snapshot {position}: start again from the whole table")
     added = [
         FileScanTask(entry.data_file)
-        for snapshot in table.snapshots()
-        if (snapshot.sequence_number or 0) > (last.sequence_number or 0)
+        for snapshot in later
         # Compaction's snapshots hold the same rows in other files.
         if snapshot.summary and snapshot.summary.operation == Operation.APPEND
         for manifest in snapshot.manifests(table.io)

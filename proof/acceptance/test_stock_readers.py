@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
 
+import follow_with_pyiceberg
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -631,3 +632,36 @@ def test_spark_finds_bytes_in_a_list_that_has_a_null(tw: Client, spark: SparkSes
     with the_fault():
         assert found
     assert len(found) == 1
+
+
+@pytest.fixture(scope="module")
+def after_removals(tw: Client) -> list[tuple[Receipt, list[int]]]:
+    """A table after a delete, a replacement, a replacement without rows, and a delete of all that is left."""
+    table = create(tw, pa.schema({"id": pa.int64(), "day": pa.int32()}), partition_by=["day"], tablets=2)
+    store(tw, table, [{"id": n, "day": n % 3 or None} for n in range(9)])
+    assert tw.delete(table, "id in (0, 1, 2)").rows == 3
+    stages = [(tw.checkpoint(table), [3, 4, 5, 6, 7, 8])]
+    with tw.transaction(table, "job") as out:
+        out.append([{"id": 10, "day": 1}])
+        out.commit(replace="day = 1")
+        stages.append((tw.checkpoint(table), [3, 5, 6, 8, 10]))
+        out.commit(replace="id < 6")
+        stages.append((tw.checkpoint(table), [6, 8, 10]))
+    tw.delete(table, "id > 0")
+    return [*stages, (tw.checkpoint(table), [])]
+
+
+def test_removed_rows_are_gone(after_removals: list[tuple[Receipt, list[int]]], read: Reader) -> None:
+    for receipt, ids in after_removals:
+        assert sorted(read(receipt)["id"].to_pylist()) == sorted(receipt.to_arrow()["id"].to_pylist()) == ids
+
+
+def test_followers_of_snapshots_miss_no_replacement(
+    after_removals: list[tuple[Receipt, list[int]]], spark: SparkSession
+) -> None:
+    (before, _), (after, _) = after_removals[:2]
+    between = spark.read.option("start-snapshot-id", before.snapshot_id).option("end-snapshot-id", after.snapshot_id)
+
+    assert [row.id for row in between.table(f"tidewater.{after.table}").collect()] == [10]
+    with pytest.raises(LookupError, match="were replaced"):
+        follow_with_pyiceberg.rows_since(read_with_pyiceberg.pinned(after), before.snapshot_id)

@@ -6,6 +6,7 @@
 
 from ._checkpoint import Progress, Ticket
 from ._client import Client, checkpoint, connect, scan, stage, stream, transaction
+from ._delete import Deletion
 from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace
 from ._results import Receipt, Scan
@@ -17,6 +18,7 @@ from ._transaction import Transaction, TransactionState
 __all__ = [
     "Activity",
     "Client",
+    "Deletion",
     "ErrorCode",
     "Namespace",
     "Progress",

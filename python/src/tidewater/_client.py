@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from . import _schema
 from ._checkpoint import Checkpoints, Progress, Ticket
+from ._delete import Deletion, check_filter, delete_rows
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import ArrowStream, Fitter, OnRejected, Rows, schema_of
 from ._http import parse_url
@@ -141,6 +142,22 @@ class Client:
         call = {"op": "limit_namespace", "limit": None if lifted else limit}
         return self._run(lambda router: Namespaces(router).change(namespace, call))
 
+    def delete(self, table: str, where: str, *, dry_run: bool = False, timeout: float | None = None) -> Deletion:
+        """Removes the matching rows that were acknowledged before this call. A dry run only counts them.
+
+        It first waits for the batches that this client has queued for the table. One that is interrupted or times out
+        stops with some of its rows gone, and can be run again.
+        """
+        check_filter("where", where)
+        if dry_run:
+            return Deletion(self.scan(table, where=where).count(), None)
+        session = self._session()
+        return session.run_after_queued([table], lambda: delete_rows(session.router, table, where), timeout)
+
+    def allow_replace(self, table: str, allowed: bool = True) -> None:
+        """Says whether a commit may replace the table's rows without the admin role."""
+        self._run(lambda router: Tables(router).change(table, {"kind": "allow_replace", "allowed": allowed}))
+
     def stream(
         self,
         table: str,
@@ -254,13 +271,14 @@ class Client:
         limit: int | None = None,
         base_only: bool = False,
         since: str | None = None,
+        include_replacements: bool = False,
     ) -> Scan:
         """Every acknowledged row, merged or not. Nothing is sent until the result is read.
 
         Each read first waits for the batches that this client has queued for the table, unless it is `base_only`.
-        `since` is for a receipt's `pinned_name`, as in `Receipt.scan`.
+        `since` and `include_replacements` are for a receipt's `pinned_name`, as in `Receipt.scan`.
         """
-        return Scan.of(self._session, table, columns, where, limit, base_only, since)
+        return Scan.of(self._session, table, columns, where, limit, base_only, since, include_replacements)
 
     def table_stats(self, table: str) -> TableStats:
         """The table's rows, bytes, files, rate, last write and freshness. It reads no rows."""

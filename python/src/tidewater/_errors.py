@@ -25,6 +25,7 @@ class ErrorCode(StrEnum):
     OFFSET_OVERLAP = "offset_overlap"
     BAD_TICKET = "bad_ticket"
     BAD_POSITION = "bad_position"
+    ROWS_REPLACED = "rows_replaced"
     BUSY = "busy"
     REPLAYING = "replaying"
     MOVED = "moved"

@@ -27,6 +27,8 @@ _RESULT_OF = {
     "commit_parts": "done",
     "list_transactions": "transactions",
     "delete_transaction": "done",
+    "begin_delete": "delete_begun",
+    "delete_rows": "deleted",
     "convert_rows": "converted",
     "scan_table": "scanned",
     "seal": "sealed",

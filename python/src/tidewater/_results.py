@@ -46,11 +46,14 @@ class Scan:
         limit: int | None,
         base_only: bool,
         since: str | None = None,
+        include_replacements: bool = False,
     ) -> Self:
         names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
         if not isinstance(since, str | None):
             raise TypeError(f"since must be a receipt's position or None, not {type(since).__name__}")
         request = {"columns": names, "where": where, "limit": limit, "base_only": base_only}
+        if include_replacements:
+            request["include_replacements"] = True
         return cls(table, request if since is None else request | {"since": since}, session)
 
     def to_reader(self) -> pa.RecordBatchReader:
@@ -161,9 +164,13 @@ class Receipt:
         where: str | None = None,
         limit: int | None = None,
         since: str | None = None,
+        include_replacements: bool = False,
     ) -> Scan:
-        """This version's rows. With `since`, only those added after an earlier receipt's `position`."""
-        return Scan.of(self._session, self.pinned_name, columns, where, limit, True, since)
+        """This version's rows. With `since`, only those added after an earlier receipt's `position`.
+
+        If a commit has replaced rows since then, reading raises `rows_replaced` unless `include_replacements` is given.
+        """
+        return Scan.of(self._session, self.pinned_name, columns, where, limit, True, since, include_replacements)
 
     def to_arrow(self) -> pa.Table:
         return self.scan().to_arrow()

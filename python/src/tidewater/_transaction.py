@@ -9,6 +9,7 @@ from typing import NoReturn, Self
 
 import pyarrow as pa
 
+from ._delete import check_filter
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import ArrowStream, OnRejected, Rows
 from ._parts import Part, PartWriter, fitter_for, start
@@ -107,31 +108,35 @@ class Transaction:
                 raise
             self._unusable = None
 
-    def commit(self, cursor: str | None = None, *, parts: Iterable[str] = ()) -> int:
+    def commit(self, cursor: str | None = None, *, parts: Iterable[str] = (), replace: str | None = None) -> int:
         """Stores the rows since the last commit, these staged parts and the cursor, and returns the commit's number.
 
         Without a cursor the last one stays. It raises `transaction_fenced`, with nothing stored, if the name has been
-        opened again.
+        opened again. `replace` is a filter: the table's rows that pass it go in the same step, and all the commit's
+        rows must pass it.
         """
         check_cursor(cursor)
+        if replace is not None:
+            check_filter("replace", replace)
         named = [part for part in map(Part.parse, [parts] if isinstance(parts, str) else parts) if part.batches]
         self._check_process()
         with self._lock:
             self._begin("its last commit has not succeeded")
             own, self._rows = self._rows, self._new_part()
-            start(self._session, self._call_to_commit(own, named, cursor))()
+            start(self._session, self._call_to_commit(own, named, cursor, replace))()
             self._commits += 1
             self._cursor = self._cursor if cursor is None else cursor
             self._unusable = None
             return self._commits
 
-    def _call_to_commit(self, own: PartWriter, named: list[Part], cursor: str | None) -> Message:
+    def _call_to_commit(self, own: PartWriter, named: list[Part], cursor: str | None, replace: str | None) -> Message:
         number = self._commits + 1
-        if not own.batches and not named:
+        if not own.batches and not named and replace is None:
             return own.call_with_held("commit", self._name, number, cursor)
         parts = [part._asdict() for part in [*named, own.finish()] if part.batches]
         call = {"op": "commit_parts", "table": self._table.name, "table_id": self._table.id, "name": self._name}
-        return call | {"token": self._token, "number": number, "cursor": cursor, "parts": parts}
+        replacing = {"replace": replace, "schema_id": self._table.schema_id}
+        return call | {"token": self._token, "number": number, "cursor": cursor, "parts": parts, **replacing}
 
     def abandon(self) -> None:
         """Ends it on purpose without the rows since the last commit. Nothing needs cleaning up."""

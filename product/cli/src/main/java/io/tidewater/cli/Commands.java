@@ -28,6 +28,7 @@ import io.tidewater.cli.operate.StatusCommand;
 import io.tidewater.cli.operate.TopCommand;
 import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
+import io.tidewater.cli.rows.DeleteCommand;
 import io.tidewater.cli.rows.ScanCommand;
 import io.tidewater.cli.rows.StreamCommand;
 import io.tidewater.cli.rows.TransactionCommand;
@@ -89,6 +90,7 @@ final class Commands implements Group {
                 TopCommand.class,
                 StreamCommand.class,
                 TransactionCommand.class,
+                DeleteCommand.class,
                 SealCommand.class,
                 CompactCommand.class,
                 ManifestCommand.class,

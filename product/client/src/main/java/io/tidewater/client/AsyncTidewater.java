@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Deletes;
 import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
@@ -21,4 +22,5 @@ public record AsyncTidewater(
         Transactions transactions,
         Checkpoints checkpoints,
         Scans scans,
+        Deletes deletes,
         Router router) {}

@@ -9,6 +9,7 @@ import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.Deletion;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.StreamState;
@@ -30,6 +31,7 @@ import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Deletes;
 import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
@@ -97,6 +99,7 @@ public final class Tidewater implements AutoCloseable {
                 new Transactions(router, scheduler),
                 new Checkpoints(router, scheduler, writers),
                 new Scans(router, transport, writers, new Store(files, options.caFile())),
+                new Deletes(router, scheduler, writers),
                 router);
     }
 
@@ -200,6 +203,16 @@ public final class Tidewater implements AutoCloseable {
     /** Makes the namespace's writers wait once they pass this rate together, or lifts the limit if given none. */
     public NamespaceRules limitNamespace(String namespace, @Nullable RateLimit limit) {
         return await(async.namespaces().limit(namespace, limit));
+    }
+
+    /** Removes the matching rows that were acknowledged before this call. To see how many those are, {@link #count} them. */
+    public Deletion delete(String table, String where) {
+        return await(async.deletes().delete(TableName.parse(table), where));
+    }
+
+    /** Says whether a commit may replace the table's rows without the admin role. */
+    public void allowReplace(String table, boolean allowed) {
+        changeTable(table, new DefinitionChange.AllowReplace(allowed));
     }
 
     /** Opens a stream, which fences its previous writer. */

@@ -62,8 +62,13 @@ public final class Transaction implements AutoCloseable {
 
     /** The same, and commits the parts that {@link StagedPart#finish} gave, in any process. */
     public long commit(@Nullable String cursor, List<String> parts) {
+        return commit(cursor, parts, null);
+    }
+
+    /** The same, and removes the table's rows that pass the filter {@code replace} in that step. All the commit's rows must pass it. */
+    public long commit(@Nullable String cursor, List<String> parts, @Nullable String replace) {
         return waiter.await(
-                writer.commit(cursor, parts.stream().map(Part::parse).toList()));
+                writer.commit(cursor, parts.stream().map(Part::parse).toList(), replace));
     }
 
     /** Ends it on purpose without the rows since the last commit. */

@@ -9,6 +9,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.audit.Auditor;
@@ -26,6 +27,7 @@ import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Rewriter;
+import io.tidewater.lake.maintenance.Sifter;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
@@ -63,6 +65,7 @@ public final class IcebergLake implements Lake {
     private final History history;
     private final WholeHistory wholeHistory;
     private final Rewriter rewriter;
+    private final Sifter sifter;
     private final Committer committer;
     private volatile RecentFiles recent = new RecentFiles(0);
 
@@ -90,8 +93,9 @@ public final class IcebergLake implements Lake {
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, history, maintenance);
-        this.committer =
-                new Committer(commits, manifests, history, new Rewriter(store, manifests, history, decoding), decoding);
+        this.sifter = new Sifter(store, manifests, history, maintenance);
+        this.committer = new Committer(
+                commits, manifests, history, new Rewriter(store, manifests, history, decoding), sifter, decoding);
     }
 
     /** For a command. It reads each version once, so a cache would only take memory. */
@@ -178,6 +182,32 @@ public final class IcebergLake implements Lake {
                             return new Totals(total.rows(), total.bytes(), total.files());
                         },
                         executor);
+    }
+
+    @Override
+    public CompletableFuture<Sifted> sift(
+            TableDefinition table,
+            BaseTable base,
+            Removal removal,
+            boolean drops,
+            String keyPrefix,
+            long nowMillis,
+            Sink sink) {
+        Sifter.Reach reach = drops ? Sifter.Reach.DROP_SOME : Sifter.Reach.SPLIT_SOME;
+        return versions.fetch(base)
+                .thenCompose(contents ->
+                        sifter.sift(table, specs.of(table), contents, removal, reach, keyPrefix, nowMillis, sink))
+                .thenApply(sifted -> sifted);
+    }
+
+    @Override
+    public CompletableFuture<Long> countOutside(TableDefinition table, List<DataFile> files, Filter filter) {
+        return sifter.countOutside(specs.of(table), files, filter);
+    }
+
+    @Override
+    public Duration purgeDelay() {
+        return history.purgeDelay();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Holds a table's pruned scans against filtering the rows themselves. */
 final class Filters {
@@ -16,6 +17,12 @@ final class Filters {
 
     /** Tries every test of the column against every edge value of its type, and the negation of each. */
     static void assertAllAgree(TestTable table, RowBatch rows, Field field) {
+        for (Filter filter : of(field)) {
+            assertThat(table.count(List.of(), filter)).as("%s", filter).isEqualTo(filter.matchingRows(rows).length);
+        }
+    }
+
+    static List<Filter> of(Field field) {
         var tests = new ArrayList<Filter>(List.of(new Filter.IsNull(field)));
         for (Object value : Rows.edgesOf(field.type())) {
             var builder = new ColumnBuilder(field);
@@ -26,10 +33,8 @@ final class Filters {
                 tests.add(new Filter.Compare(field, operator, literal));
             }
         }
-        for (Filter test : tests) {
-            for (Filter filter : List.of(test, new Filter.Not(test))) {
-                assertThat(table.count(List.of(), filter)).as("%s", filter).isEqualTo(filter.matchingRows(rows).length);
-            }
-        }
+        return tests.stream()
+                .flatMap(test -> Stream.of(test, new Filter.Not(test)))
+                .toList();
     }
 }

@@ -198,7 +198,8 @@ class HistoryTest {
         String listed = oldest + ",later:40000:" + table.nowMillis;
         var history = new History(new LakeStore(table.store), History.DEFAULT_KEEP, Runnable::run);
 
-        var change = history.tidy(stored.with("", Map.of("tidewater.history", listed)), table.nextPrefix());
+        var change =
+                history.tidy(stored.with("", Map.of("tidewater.history", listed)), table.nextPrefix(), table.nowMillis);
 
         assertSoftly(fault -> fault.assertThat(change.join().properties().get("tidewater.history"))
                 .startsWith(oldest));

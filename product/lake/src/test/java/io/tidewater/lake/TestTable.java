@@ -14,10 +14,12 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
+import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -188,6 +190,32 @@ final class TestTable {
         upload(rewrite.uploads());
         publish(version);
         rewrittenRows += Long.parseLong(summary().getOrDefault("deleted-records", "0"));
+    }
+
+    Lake.Sifted startSifting(Removal removal, boolean drops) {
+        return Futures.await(lake.sift(definition, base, removal, drops, nextPrefix(), nowMillis, this::upload));
+    }
+
+    /** Gives the number of rows that it removed. */
+    long change(TableChange change) {
+        Version version = Futures.await(begin(change));
+        publish(version);
+        return version.removedRows();
+    }
+
+    /** Runs rounds until one finds nothing to do. */
+    long sift(Removal removal, boolean drops) {
+        long rows = 0;
+        for (Lake.Sifted round = startSifting(removal, drops);
+                round.changesFiles() || round.more();
+                round = startSifting(removal, drops)) {
+            rows += round.changesFiles() ? change(new TableChange.Remove(round, null)) : 0;
+        }
+        return rows;
+    }
+
+    long delete(String where) {
+        return sift(Removal.of(Filter.parse(where, schema())), true);
     }
 
     Map<String, String> summary() {

@@ -37,6 +37,7 @@ import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.tables.CheckpointsApi;
 import io.tidewater.server.tables.ClientLogic;
+import io.tidewater.server.tables.DeleteApi;
 import io.tidewater.server.tables.NamespacesApi;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.StreamsApi;
@@ -210,6 +211,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.add(scans.endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
+        endpoints.add(new DeleteApi(client, scans::count).endpoint());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new NamespacesApi(client).endpoints());

@@ -190,6 +190,7 @@ paths:
       operationId: commit
       summary: Stores one batch of rows, or none, with a cursor. Safe to send again unchanged.
       parameters:
+        - {name: replace, in: query, description: A filter. The table's rows that pass it go in the same step., schema: {type: string}}
         - {name: handle, in: query, required: true, schema: {type: string}}
         - {name: cursor, in: query, schema: {type: string}}
       requestBody:
@@ -230,6 +231,32 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: '#/components/schemas/StagedPart'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/delete:
+    parameters: [{$ref: '#/components/parameters/table'}]
+    post:
+      operationId: deleteRows
+      summary: Removes the matching rows that were acknowledged before it began. It stops if the connection ends.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [where]
+              properties:
+                where: {type: string}
+                dry_run: {type: boolean, description: Only counts the rows.}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows]
+                properties:
+                  rows: {type: integer, format: int64}
+                  gone_by_millis: {type: integer, format: int64, description: When their last copy will have left the bucket.}
         default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/scan:
     parameters: [{$ref: '#/components/parameters/table'}]
@@ -479,6 +506,8 @@ components:
         - $ref: '#/components/schemas/CommitPartsCall'
         - $ref: '#/components/schemas/ListTransactionsCall'
         - $ref: '#/components/schemas/DeleteTransactionCall'
+        - $ref: '#/components/schemas/BeginDeleteCall'
+        - $ref: '#/components/schemas/DeleteRowsCall'
         - $ref: '#/components/schemas/ConvertRowsCall'
         - $ref: '#/components/schemas/ScanTableCall'
         - $ref: '#/components/schemas/SealCall'
@@ -534,6 +563,7 @@ components:
           oneOf:
             - {required: [kind, column, to], properties: {kind: {const: rename_column}, column: {type: string}, to: {type: string}}}
             - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
+            - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
     DropTableCall:
       type: object
@@ -640,11 +670,36 @@ components:
         name: {type: string}
         token: {type: integer, format: int64}
         replaces: {type: integer, format: int64}
+    BeginDeleteCall:
+      type: object
+      description: Fixes the rows that a delete may remove, and removes none.
+      required: [op, table, id, where]
+      properties:
+        op: {const: begin_delete}
+        table: {$ref: '#/components/schemas/TableName'}
+        id: {type: string, format: uuid}
+        where: {type: string}
+    DeleteRowsCall:
+      type: object
+      description: Send it again until the reply has gone_by_millis.
+      required: [op, table, table_id, id, begun_at_millis, schema_id, where, wait_millis]
+      properties:
+        op: {const: delete_rows}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        id: {type: string, format: uuid}
+        begun_at_millis: {type: integer, format: int64}
+        schema_id: {type: integer, format: int32}
+        where: {type: string}
+        wait_millis: {type: integer, format: int64}
     CommitPartsCall:
       type: object
       required: [op, table, table_id, name, token, number, parts]
       properties:
         op: {const: commit_parts}
+        replace: {type: string, description: A filter. The table's rows that pass it go in the same step.}
+        schema_id: {type: integer, format: int32, description: The schema in whose names the filter is written.}
+        by_writer: {type: boolean, description: Set by the node if the sender is no admin.}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         name: {type: string}
@@ -763,6 +818,8 @@ components:
         - $ref: '#/components/schemas/AppendedReply'
         - $ref: '#/components/schemas/ConvertedReply'
         - $ref: '#/components/schemas/ScannedReply'
+        - $ref: '#/components/schemas/DeleteBegunReply'
+        - $ref: '#/components/schemas/DeletedReply'
         - $ref: '#/components/schemas/SealedReply'
         - $ref: '#/components/schemas/ProgressReply'
         - $ref: '#/components/schemas/TabletReply'
@@ -912,6 +969,22 @@ components:
         table_id: {type: string}
         resume: {type: string}
         rows: {type: string, contentEncoding: base64}
+    DeleteBegunReply:
+      type: object
+      required: [result, table_id, schema_id, begun_at_millis]
+      properties:
+        result: {const: delete_begun}
+        table_id: {type: string}
+        schema_id: {type: integer, format: int32}
+        begun_at_millis: {type: integer, format: int64}
+    DeletedReply:
+      type: object
+      required: [result, rows]
+      properties:
+        result: {const: deleted}
+        rows: {type: integer, format: int64}
+        gone_by_millis: {type: integer, format: int64}
+        cause: {type: string}
     SealedReply:
       type: object
       required: [result, table_id, tablets, generation]
@@ -972,7 +1045,7 @@ components:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
              no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,
              table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
-             replaying, moved, unavailable, corrupt, internal]
+             rows_replaced, replaying, moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
     Schema: {type: object, description: A schema in the JSON form of the Iceberg specification.}
     Opaque: {type: object, description: For people and for nodes. Its fields may change.}
@@ -1004,11 +1077,13 @@ components:
           required: [revision]
           properties:
             revision: {type: integer, format: int32, description: How often the rules have changed.}
+            writers_may_replace: {type: boolean}
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
     BaseTable:
       type: object
       required: [metadata_key, timeline]
       properties:
+        purge_at_millis: {type: integer, format: int64}
         metadata_key: {type: string}
         manifest_list_key: {type: string}
         snapshot_id: {type: integer, format: int64}
@@ -1067,6 +1142,7 @@ components:
       type: object
       required: [handle, parts]
       properties:
+        replace: {type: string}
         handle: {type: string}
         cursor: {type: string}
         parts: {type: array, items: {type: string}}
@@ -1181,6 +1257,7 @@ components:
         count: {type: boolean}
         base_only: {type: boolean}
         since: {type: string, description: "An earlier receipt's position, or start. It needs a pinned name."}
+        include_replacements: {type: boolean, description: Lets since give rows that have replaced others.}
         format: {enum: [jsonl, csv, arrow, files, native, arrow_frames]}
     NewTable:
       type: object
@@ -1201,6 +1278,7 @@ components:
         widen_column: {type: string}
         rename_column: {type: string}
         drop_column: {type: string}
+        allow_replace: {type: boolean}
         type: {type: string}
         to: {type: string}
         dry_run: {type: boolean, description: Only gives the table as it would be. Not for a change with a type.}

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -125,6 +126,36 @@ class TokensAndTlsTest {
             socket.startHandshake();
             assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
         }
+    }
+
+    @Test
+    void onlyAnAdminDeletesAndAWriterReplacesOnlyWhereAllowed() throws Exception {
+        String id = admin.createTable("web.days");
+        String job = "/v1/tables/web.days/transactions/job/";
+        String allow = "{'op': 'change_table', 'table': 'web.days', 'table_id': '" + id
+                + "', 'from_schema_id': 0, 'from_revision': %d, 'change': {'kind': 'allow_replace', 'allowed': %b}}";
+        Function<Http, Integer> replace = sender -> sender.post(
+                        job + "commit?replace=id%3E0&handle="
+                                + sender.post(job + "open", "")
+                                        .ok()
+                                        .get("handle")
+                                        .asText(),
+                        "")
+                .status();
+        int revision = 0;
+        for (Http node : List.of(stranger, new Http(peer, Map.of(), trusting(keys)))) {
+            Http writer = node.as(WEB_WRITER);
+            assertThat(writer.post("/v1/tables/web.days/delete", Http.quoted("{'where': 'id > 0'}"))
+                            .status())
+                    .isEqualTo(403);
+            assertThat(replace.apply(writer)).isEqualTo(403);
+            assertThat(replace.apply(node.as(ADMIN))).isEqualTo(200);
+
+            admin.calls(allow.formatted(revision++, true));
+            assertThat(replace.apply(writer)).isEqualTo(200);
+            admin.calls(allow.formatted(revision++, false));
+        }
+        admin.send("DELETE", "/v1/tables/web.days", "").ok();
     }
 
     @Test

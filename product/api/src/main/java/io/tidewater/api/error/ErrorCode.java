@@ -35,10 +35,12 @@ public enum ErrorCode {
     OFFSET_GAP(409, Remedy.FIX_REQUEST),
     /** The batch starts below the stream's next offset and ends above it. */
     OFFSET_OVERLAP(409, Remedy.FIX_REQUEST),
-    /** The ticket names generations that were never sealed. */
+    /** The ticket names generations that were never sealed, or the delete is one that the table does not remember. */
     BAD_TICKET(400, Remedy.FIX_REQUEST),
     /** The position is not one that leads up to the receipt: it is another table's, later, or undone by a restore. */
     BAD_POSITION(400, Remedy.FIX_REQUEST),
+    /** A commit has replaced rows since the position, and the reader has not said that it expects that. */
+    ROWS_REPLACED(409, Remedy.FIX_REQUEST),
     /** A queue or the backlog is full. */
     BUSY(429, Remedy.WAIT),
     /** The node is taking the shard over. It may never finish, and another node may have. */

@@ -1,5 +1,6 @@
 package io.tidewater.api.scan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseOnly leaves out rows that are not in the base table yet
  * @param format absent for the server's default
  * @param since an earlier receipt's position, which leaves out that receipt's rows. Only a receipt is scanned with it
+ * @param includeReplacements lets {@code since} give rows that have taken the place of others, where it would fail
  */
 public record ScanRequest(
         @Nullable List<String> columns,
@@ -24,7 +26,8 @@ public record ScanRequest(
         boolean count,
         boolean baseOnly,
         @Nullable Format format,
-        @Nullable String since) {
+        @Nullable String since,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeReplacements) {
     /** How rows come back. */
     public enum Format {
         /** Frames, with batches in the native encoding. */
@@ -56,7 +59,7 @@ public record ScanRequest(
             boolean count,
             boolean baseOnly,
             @Nullable Format format) {
-        this(columns, where, limit, count, baseOnly, format, null);
+        this(columns, where, limit, count, baseOnly, format, null, false);
     }
 
     /** Every column of every acknowledged row. */
@@ -65,31 +68,35 @@ public record ScanRequest(
     }
 
     public ScanRequest withColumns(@Nullable List<String> names) {
-        return new ScanRequest(names, where, limit, count, baseOnly, format, since);
+        return new ScanRequest(names, where, limit, count, baseOnly, format, since, includeReplacements);
     }
 
     public ScanRequest withWhere(@Nullable String filter) {
-        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since);
+        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since, includeReplacements);
     }
 
     public ScanRequest withLimit(@Nullable Long rows) {
-        return new ScanRequest(columns, where, rows, count, baseOnly, format, since);
+        return new ScanRequest(columns, where, rows, count, baseOnly, format, since, includeReplacements);
     }
 
     public ScanRequest withCount(boolean countOnly) {
-        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since);
+        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since, includeReplacements);
     }
 
     public ScanRequest withBaseOnly(boolean onlyBase) {
-        return new ScanRequest(columns, where, limit, count, onlyBase, format, since);
+        return new ScanRequest(columns, where, limit, count, onlyBase, format, since, includeReplacements);
     }
 
     public ScanRequest withFormat(Format wanted) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since);
+        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since, includeReplacements);
     }
 
     /** Null gives every row, so a job can pass its cursor on its first run too. */
     public ScanRequest withSince(@Nullable String position) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, position);
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, position, includeReplacements);
+    }
+
+    public ScanRequest withIncludeReplacements(boolean include) {
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, include);
     }
 }

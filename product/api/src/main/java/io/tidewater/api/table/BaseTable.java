@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param manifestListKey absent, like the snapshot, until the table has rows
  * @param wantsMaintenance whether enough small files or manifests have gathered to be worth rewriting
+ * @param purgeAtMillis when snapshots that still reach removed rows are to go, if there are any
  */
 public record BaseTable(
         String metadataKey,
         @Nullable String manifestListKey,
         @Nullable Long snapshotId,
         boolean wantsMaintenance,
-        Timeline timeline) {
+        Timeline timeline,
+        @Nullable Long purgeAtMillis) {
     public BaseTable {
         timeline = Objects.requireNonNullElse(timeline, Timeline.FIRST);
     }
@@ -27,8 +29,21 @@ public record BaseTable(
         this(metadataKey, manifestListKey, snapshotId, wantsMaintenance, Timeline.FIRST);
     }
 
+    public BaseTable(
+            String metadataKey,
+            @Nullable String manifestListKey,
+            @Nullable Long snapshotId,
+            boolean wantsMaintenance,
+            Timeline timeline) {
+        this(metadataKey, manifestListKey, snapshotId, wantsMaintenance, timeline, null);
+    }
+
     public BaseTable on(Timeline other) {
-        return new BaseTable(metadataKey, manifestListKey, snapshotId, wantsMaintenance, other);
+        return new BaseTable(metadataKey, manifestListKey, snapshotId, wantsMaintenance, other, purgeAtMillis);
+    }
+
+    public BaseTable purgedAt(@Nullable Long millis) {
+        return new BaseTable(metadataKey, manifestListKey, snapshotId, wantsMaintenance, timeline, millis);
     }
 
     /** It changes only when rows are added. */

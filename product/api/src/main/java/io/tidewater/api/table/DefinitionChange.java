@@ -35,4 +35,12 @@ public sealed interface DefinitionChange {
                     .orElse(table);
         }
     }
+
+    @JsonTypeName("allow_replace")
+    record AllowReplace(Boolean allowed) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            return table.revised(table.rules().withWritersMayReplace(allowed));
+        }
+    }
 }

@@ -9,9 +9,10 @@ import java.util.Optional;
  *
  * @param revision how often they have changed, so that a late copy of one change cannot undo the next
  * @param partitionings every one that the table has had, or none while its first holds as it was typed
+ * @param writersMayReplace whether a commit may replace rows without the admin role
  */
-public record TableRules(int revision, List<Partitioning> partitionings) {
-    public static final TableRules NONE = new TableRules(0, List.of());
+public record TableRules(int revision, List<Partitioning> partitionings, boolean writersMayReplace) {
+    public static final TableRules NONE = new TableRules(0, List.of(), false);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
@@ -23,10 +24,14 @@ public record TableRules(int revision, List<Partitioning> partitionings) {
     }
 
     TableRules withRevision(int other) {
-        return new TableRules(other, partitionings);
+        return new TableRules(other, partitionings, writersMayReplace);
     }
 
     TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others);
+        return new TableRules(revision, others, writersMayReplace);
+    }
+
+    TableRules withWritersMayReplace(boolean allowed) {
+        return new TableRules(revision, partitionings, allowed);
     }
 }

@@ -260,7 +260,13 @@ public sealed interface Call<R extends Reply> {
     record OpenTransaction(TableName table, String name, long token, long replaces)
             implements ToTablet<Reply.Transaction> {}
 
-    /** Commits staged parts with a cursor. A commit that has none is an {@link Append}. */
+    /**
+     * Commits staged parts with a cursor. A commit that has none, and replaces nothing, is an {@link Append}.
+     *
+     * @param replace a filter. The table's rows that pass it go in the same step, and all the parts' rows must pass it
+     * @param schemaId the holder's, in whose names the filter is written. Absent for the current one
+     * @param byWriter set by the first node if the sender is no admin, so that the table's rules decide whether it may replace
+     */
     @JsonTypeName("commit_parts")
     record CommitParts(
             TableName table,
@@ -269,8 +275,19 @@ public sealed interface Call<R extends Reply> {
             long token,
             long number,
             @Nullable String cursor,
-            List<Part> parts)
-            implements ToTablet<Reply.Done> {}
+            List<Part> parts,
+            @Nullable String replace,
+            @Nullable Integer schemaId,
+            @Nullable Boolean byWriter)
+            implements ToTablet<Reply.Done> {
+        public CommitParts asWriter() {
+            return new CommitParts(table, tableId, name, token, number, cursor, parts, replace, schemaId, true);
+        }
+
+        public boolean needsPermit() {
+            return replace != null && Boolean.TRUE.equals(byWriter);
+        }
+    }
 
     @JsonTypeName("list_transactions")
     record ListTransactions(TableName table) implements ToTablet<Reply.Transactions> {}
@@ -278,6 +295,24 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("delete_transaction")
     record DeleteTransaction(TableName table, String tableId, String name, long token)
             implements ToTablet<Reply.Done> {}
+
+    /**
+     * Cuts the table, which fixes the rows that a delete may remove, and checks its filter. It removes none.
+     *
+     * @param id drawn at random for each delete, so that a repeat leaves the cut where it is
+     */
+    @JsonTypeName("begin_delete")
+    record BeginDelete(TableName table, String id, String where) implements ToTablet<Reply.DeleteBegun> {}
+
+    /** Removes the matching rows from before a cut, and waits up to {@code waitMillis} for that. It goes on only while it is asked again. */
+    @JsonTypeName("delete_rows")
+    record DeleteRows(
+            TableName table, String tableId, String id, long begunAtMillis, int schemaId, String where, long waitMillis)
+            implements ToTablet<Reply.Deleted> {
+        public DeleteRows waiting(long millis) {
+            return new DeleteRows(table, tableId, id, begunAtMillis, schemaId, where, millis);
+        }
+    }
 
     /**
      * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.
@@ -375,6 +410,11 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("install_tablet")
     record InstallTablet(TableName table, int tablet, TableDefinition definition, int firstSchemaId, long incarnation)
             implements ToTablet<Reply.Done>, BetweenShards {}
+
+    /** A home has another tablet make a delete's cut. The reply's generation is as the tablet stores it. */
+    @JsonTypeName("cut_tablet")
+    record CutTablet(TableName table, String tableId, int tablet, String id, long incarnation)
+            implements ToTablet<Reply.Sealed>, BetweenShards {}
 
     /** A home tells another tablet that the table is dropped. */
     @JsonTypeName("remove_tablet")

@@ -132,6 +132,23 @@ public sealed interface Reply {
     @JsonTypeName("transactions")
     record Transactions(String tableId, List<TransactionState> transactions) implements Reply {}
 
+    /** Every tablet has made the cut. The filter names its columns as in the schema with this id. */
+    @JsonTypeName("delete_begun")
+    record DeleteBegun(String tableId, int schemaId, long begunAtMillis) implements Reply {}
+
+    /**
+     * How far a delete has come.
+     *
+     * @param rows those removed so far
+     * @param goneByMillis when their last copy will have left the store; absent until the delete is done
+     * @param cause why its last step failed, if that is being tried again
+     */
+    @JsonTypeName("deleted")
+    record Deleted(
+            long rows,
+            @Nullable Long goneByMillis,
+            @Nullable String cause) implements Reply {}
+
     /** The rows that do not fit, counted from 0, and the others as an Arrow stream. */
     @JsonTypeName("converted")
     record Converted(List<Rejected> rejected, byte[] rows) implements Reply {

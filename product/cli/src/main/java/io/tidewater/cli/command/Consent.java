@@ -21,6 +21,11 @@ public final class Consent {
         return dryRun;
     }
 
+    /** Whether the deed will be neither shown nor asked about. */
+    public boolean isGivenAlready() {
+        return yes && !dryRun;
+    }
+
     /** Whether to go on with {@code deed}, such as "drop a.b". False for a dry run; a refusal fails the command. */
     public boolean given(String deed, Terminal terminal, boolean json) throws IOException {
         if (dryRun) {

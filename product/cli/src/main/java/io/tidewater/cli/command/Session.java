@@ -3,6 +3,7 @@ package io.tidewater.cli.command;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.scan.FileSource;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -12,6 +13,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Deletes;
 import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
@@ -76,6 +78,17 @@ public final class Session implements AutoCloseable {
 
     public CompletableFuture<Reply.Top> top(Call.Top call) {
         return client.async().router().ask(call);
+    }
+
+    public Deletes deletes() {
+        return client.async().deletes();
+    }
+
+    public long count(TableName table, String where) {
+        ScanRequest request = ScanRequest.all().withWhere(where).withCount(true);
+        try (var scan = scans().read(table, request, opening -> await(table, opening))) {
+            return scan.count();
+        }
     }
 
     public Scans scans() {

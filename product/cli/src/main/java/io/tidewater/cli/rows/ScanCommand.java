@@ -57,6 +57,11 @@ public final class ScanCommand extends ClientAction {
             })
     private @Nullable String since;
 
+    @Option(
+            names = "--include-replacements",
+            description = "With --since, also give rows that have replaced others, where it would fail.")
+    private boolean includeReplacements;
+
     @Option(names = "--base-only", description = "Leave out rows that are not in the base table yet.")
     private boolean baseOnly;
 
@@ -102,7 +107,8 @@ public final class ScanCommand extends ClientAction {
                 count,
                 baseOnly,
                 ScanRequest.Format.NATIVE,
-                since);
+                since,
+                includeReplacements);
         Name given = parseName();
         TableName table = given.table();
         Receipt receipt = since != null && given.pin() == null

@@ -130,8 +130,18 @@ public final class TransactionCommand implements Group {
         @Option(names = "--part", paramLabel = "PART", split = ",", description = "A staged part to commit too.")
         private List<String> parts = new ArrayList<>();
 
-        @Option(names = "--no-rows", description = "Store only the cursor.")
+        @Option(names = "--no-rows", description = "Store no rows, only the cursor.")
         private boolean noRows;
+
+        @Option(
+                names = "--replace",
+                paramLabel = "EXPR",
+                description =
+                        "Remove the table's rows that pass this filter in the same step. All the new rows must pass it.")
+        private @Nullable String replace;
+
+        @Mixin
+        private Consent consent;
 
         @Mixin
         private InputFlags inputFlags;
@@ -147,9 +157,17 @@ public final class TransactionCommand implements Group {
             List<Part> staged = parts.stream().map(Part::parse).toList();
             TableDefinition definition =
                     session.await(of.table, session.tables().describe(of.table)).definition();
+            if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
+                String deed = replace == null
+                        ? "commit to " + of.table + ", and remove no row"
+                        : "replace " + Words.counted(session.count(of.table, replace), "row") + " of " + of.table;
+                if (!consent.given(deed, terminal, json())) {
+                    return Exit.DONE;
+                }
+            }
             TransactionWriter out = session.transactions().resume(definition, of.name, next);
             long rows = loadOf(files, inputFlags, definition, session, terminal).send(out.schema(), out::appendEncoded);
-            long number = session.await(out.commit(cursor, staged));
+            long number = session.await(out.commit(cursor, staged, replace));
             return report(
                     terminal,
                     new Committed(out.handle().toString(), number, rows),

@@ -20,6 +20,7 @@ public final class TableCommand implements Group {
                 ColumnCommand.Widen.class,
                 RenameColumnCommand.class,
                 DropColumnCommand.class,
+                AllowReplaceCommand.class,
                 DropCommand.class,
                 LocationsCommand.class);
     }

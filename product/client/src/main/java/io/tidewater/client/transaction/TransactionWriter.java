@@ -9,10 +9,13 @@ import io.tidewater.api.transaction.CommitHandle;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.stream.EncodedBatch;
 import io.tidewater.protocol.routing.Operation;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -75,12 +78,28 @@ public final class TransactionWriter {
         return rows.appendEncoded(schema, batch);
     }
 
+    /** Stages one batch for the next commit. The same rows give the same part, so a process that starts again makes the same commit. */
+    public CompletableFuture<Part> stageRepeatably(RowFormat format, byte[] batch) {
+        String seed = next + "/" + UUID.nameUUIDFromBytes(batch);
+        return transactions.stage(
+                table,
+                UUID.nameUUIDFromBytes(seed.getBytes(StandardCharsets.UTF_8)).toString(),
+                next.token(),
+                format,
+                batch);
+    }
+
     public CompletableFuture<Long> commit(@Nullable String newCursor) {
         return commit(newCursor, List.of());
     }
 
     /** Gives the commit's number once it is durable. Without a cursor the last one stays. */
     public CompletableFuture<Long> commit(@Nullable String newCursor, List<Part> parts) {
+        return commit(newCursor, parts, null);
+    }
+
+    /** The same with a filter. The table's rows that pass it go in that step, and all the commit's rows must pass it */
+    public CompletableFuture<Long> commit(@Nullable String newCursor, List<Part> parts, @Nullable String replace) {
         checkUsable();
         unusable = "its last commit has not succeeded. Open it again, and go by its cursor";
         PartWriter own = rows;
@@ -89,17 +108,23 @@ public final class TransactionWriter {
         List<Part> others = parts.stream().filter(part -> part.batches() > 0).toList();
         return Operation.run(
                 transactions.caller(),
-                operation -> send(operation, handle, newCursor, own, others).thenApply(done -> {
-                    cursor = newCursor == null ? cursor : newCursor;
-                    next = handle.next();
-                    unusable = null;
-                    return handle.number();
-                }));
+                operation -> send(operation, handle, newCursor, own, others, replace)
+                        .thenApply(done -> {
+                            cursor = newCursor == null ? cursor : newCursor;
+                            next = handle.next();
+                            unusable = null;
+                            return handle.number();
+                        }));
     }
 
     private CompletableFuture<? extends Reply> send(
-            Operation operation, CommitHandle handle, @Nullable String newCursor, PartWriter own, List<Part> others) {
-        if (!own.hasStaged() && others.isEmpty()) {
+            Operation operation,
+            CommitHandle handle,
+            @Nullable String newCursor,
+            PartWriter own,
+            List<Part> others,
+            @Nullable String replace) {
+        if (!own.hasStaged() && others.isEmpty() && replace == null) {
             EncodedBatch all = own.takeHeld();
             return operation.call(Transactions.smallCommit(
                     table.name(), name, handle, newCursor, all.schemaId(), all.format(), all.bytes()));
@@ -110,7 +135,16 @@ public final class TransactionWriter {
                 parts.add(last);
             }
             return operation.call(new Call.CommitParts(
-                    table.name(), handle.tableId(), name, handle.token(), handle.number(), newCursor, parts));
+                    table.name(),
+                    handle.tableId(),
+                    name,
+                    handle.token(),
+                    handle.number(),
+                    newCursor,
+                    parts,
+                    replace,
+                    table.schemaId(),
+                    null));
         });
     }
 

@@ -76,11 +76,14 @@ public final class Transactions {
 
     /** Stages one batch as a part, for a caller that leaves its rows to the node to read. */
     public CompletableFuture<Part> stage(TableDefinition table, RowFormat format, byte[] rows) {
-        String id = Ids.draw(scheduler);
+        return stage(table, Ids.draw(scheduler), 0, format, rows);
+    }
+
+    CompletableFuture<Part> stage(TableDefinition table, String id, long token, RowFormat format, byte[] rows) {
         return Operation.run(
                 caller,
                 operation -> operation
-                        .call(batchOfPart(table, id, 0, 0, table.schemaId(), format, rows))
+                        .call(batchOfPart(table, id, token, 0, table.schemaId(), format, rows))
                         .thenApply(stored -> new Part(id, stored.nextOffset() == 0 ? 0 : 1)));
     }
 

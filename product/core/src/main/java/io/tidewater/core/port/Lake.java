@@ -1,9 +1,12 @@
 package io.tidewater.core.port;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.filter.Filter;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +50,26 @@ public interface Lake {
 
     /** What this version's data files add up to. It reads only metadata. */
     CompletableFuture<Totals> totalsOf(BaseTable base);
+    /**
+     * Does the slow part of one bounded round of a removal, while appends go on: splits files until each is wholly doomed or not
+     * at all. It fails on a damaged file.
+     *
+     * @param drops whether the change also drops the doomed files, or leaves them for a {@link TableChange.Replacement}
+     */
+    CompletableFuture<Sifted> sift(
+            TableDefinition table,
+            BaseTable base,
+            Removal removal,
+            boolean drops,
+            String keyPrefix,
+            long nowMillis,
+            Sink sink);
+
+    /** How many rows of these files, which no version lists yet, do not pass the filter. */
+    CompletableFuture<Long> countOutside(TableDefinition table, List<DataFile> files, Filter filter);
+
+    /** The longest that snapshots still reach rows after they were removed. */
+    Duration purgeDelay();
 
     /** Every key that this version reaches, its own included. */
     CompletableFuture<List<String>> keysOf(BaseTable base);
@@ -75,6 +98,11 @@ public interface Lake {
     /** Uploads objects ahead of the rest, for work whose objects could not all be held at once. Any thread may call it. */
     interface Sink {
         CompletableFuture<Void> store(List<Upload> objects);
+
+        /** Completes when long work may take its next step. */
+        default CompletableFuture<Void> giveWay() {
+            return Futures.done();
+        }
     }
 
     record Totals(long rows, long bytes, long files) {}
@@ -87,11 +115,21 @@ public interface Lake {
      * A version that is ready to be uploaded and published.
      *
      * @param obsolete keys that the parent reaches and that neither this version nor any later one will
+     * @param removedRows how many of the parent's rows it lacks
      */
-    record Version(BaseTable base, List<Upload> uploads, List<String> obsolete) {}
+    record Version(BaseTable base, List<Upload> uploads, List<String> obsolete, long removedRows) {}
 
     /** What a round of maintenance has made. Once it is uploaded, the lake that made it takes it in a {@link TableChange.Replace}. */
     interface Rewrite {
         List<Upload> uploads();
+    }
+
+    /** What a round of a removal has made, for a {@link TableChange.Remove}. */
+    interface Sifted extends Rewrite {
+        /** Whether there is anything to publish. */
+        boolean changesFiles();
+
+        /** Whether files are left that the round had no room for. */
+        boolean more();
     }
 }

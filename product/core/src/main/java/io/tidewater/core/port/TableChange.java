@@ -39,8 +39,22 @@ public sealed interface TableChange {
      * fenced, or one of its parts has gone.
      *
      * @param batches each reads one staged batch's files, since all of them together need not fit in memory
+     * @param replaces what the same version removes first
      */
-    record Commit(List<Supplier<CompletableFuture<List<DataFile>>>> batches) implements TableChange {}
+    record Commit(
+            List<Supplier<CompletableFuture<List<DataFile>>>> batches,
+            @Nullable Replacement replaces) implements TableChange {
+        public Commit(List<Supplier<CompletableFuture<List<DataFile>>>> batches) {
+            this(batches, null);
+        }
+    }
+
+    /**
+     * The rows that a commit takes the place of. Whatever files are still to be split in its turn hold up the table's other changes.
+     *
+     * @param where the filter as it was written, which followers are told
+     */
+    record Replacement(String where, Removal removal) {}
 
     /**
      * Gives the table its next schema, its next rules or both, and changes no row. Widening a column takes as long as listing
@@ -67,4 +81,13 @@ public sealed interface TableChange {
      * version, which has its objects deleted and asks for another round.
      */
     record Replace(Lake.Rewrite rewrite) implements TableChange {}
+
+    /**
+     * Splits files as a {@link Replace} would, and then drops the doomed ones as a {@code delete} snapshot (rule R14). It conflicts
+     * as a replace does. So does a commit with a {@link Replacement}, for those that it overtakes, and a table has only one of the
+     * three under way at a time.
+     *
+     * @param cut the id of the delete that counts the rows, if one does
+     */
+    record Remove(Lake.Sifted sifted, @Nullable String cut) implements TableChange {}
 }

@@ -134,6 +134,7 @@ final class Reinstaller {
             case Call.ListStreams list -> list.tableId();
             case Call.DeleteStream delete -> delete.tableId();
             case Call.Seal seal -> seal.tableId();
+            case Call.CutTablet cut -> cut.tableId();
             case Call.Compact compact -> compact.tableId();
             case Call.Watch watch -> watch.tableId();
             case Call.ReadTablet read -> read.tableId();

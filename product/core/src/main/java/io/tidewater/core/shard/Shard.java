@@ -34,6 +34,7 @@ import io.tidewater.core.shard.pack.Packer;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
+import io.tidewater.core.table.Maintainer;
 import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
 import java.time.Duration;
@@ -73,6 +74,7 @@ public final class Shard {
     private final NamespaceCalls namespaces;
     private final Throttles throttles;
     private final TransactionCalls transactions;
+    private final DeleteCalls deletes;
     private @Nullable CompletableFuture<Void> splitting;
 
     /**
@@ -92,7 +94,8 @@ public final class Shard {
         var waiters = new PublishWaiters(context.log());
         var publisher = new Publisher(context, waiters);
         merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
-        mergeTrigger = new MergeTrigger(context, leases.workers(), merger, publisher);
+        var maintainer = new Maintainer(context, leases.workers(), publisher);
+        mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher);
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
         new LogMover(context).start();
@@ -117,7 +120,9 @@ public final class Shard {
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
         var parts = new PartCollector(context);
         parts.start();
-        transactions = new TransactionCalls(context, lookup, merger, publisher, waiters);
+        transactions = new TransactionCalls(
+                context, lookup, merger, publisher, waiters, new Replacer(context, publisher, waiters, maintainer));
+        deletes = new DeleteCalls(context, lookup, merger, publisher, waiters, maintainer);
         streams = new StreamCalls(
                 context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);
         var waits = new CheckpointWaits(node.env().loop());
@@ -216,6 +221,9 @@ public final class Shard {
             case Call.CommitParts call -> transactions.commit(call);
             case Call.ListTransactions call -> transactions.list(call);
             case Call.DeleteTransaction call -> transactions.delete(call);
+            case Call.BeginDelete call -> deletes.begin(call);
+            case Call.CutTablet call -> deletes.cut(call);
+            case Call.DeleteRows call -> deletes.delete(call, request.reply());
             case Call.Seal call -> checkpoints.seal(call);
             case Call.Compact call -> checkpoints.compact(call);
             case Call.Watch call -> checkpoints.watch(call, request.reply());

@@ -31,11 +31,19 @@ final class TransactionCalls {
     private final Merger merger;
     private final Publisher publisher;
     private final PublishWaiters waiters;
+    private final Replacer replacer;
 
     /** A commit may take longer than a call is held. It goes on, and the next copy joins it. */
     private final Map<Call.CommitParts, CompletableFuture<Reply>> underWay = new HashMap<>();
 
-    TransactionCalls(ShardContext context, Lookup lookup, Merger merger, Publisher publisher, PublishWaiters waiters) {
+    TransactionCalls(
+            ShardContext context,
+            Lookup lookup,
+            Merger merger,
+            Publisher publisher,
+            PublishWaiters waiters,
+            Replacer replacer) {
+        this.replacer = replacer;
         this.context = context;
         this.lookup = lookup;
         this.merger = merger;
@@ -88,7 +96,8 @@ final class TransactionCalls {
     /** Whatever stopped this copy, an earlier one may be stored. Only the state after a write can say (rule R6). */
     private CompletableFuture<Reply> tryToCommit(Call.CommitParts call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
-        return lookup.expected(ref, home -> settled(home, call).isEmpty())
+        return lookup.expected(
+                        ref, home -> settled(home, call).isEmpty() && (call.replace() == null || !home.hasIntent()))
                 .thenCompose(home -> settled(home, call)
                         .map(Futures::completed)
                         .orElseGet(() -> publish(home, call)
@@ -104,7 +113,7 @@ final class TransactionCalls {
                 call.token(),
                 call.number(),
                 call.cursor(),
-                SavedTransaction.CommitDigest.of(call.parts()));
+                SavedTransaction.CommitDigest.of(call.parts(), StagedCommit.hashOf(call.replace())));
         return home.transactions()
                 .settled(attempt)
                 .or(
@@ -127,13 +136,20 @@ final class TransactionCalls {
                 call.cursor(),
                 call.parts().stream()
                         .flatMap(part -> home.staged().whole(part, call.token()).orElseThrow().stream())
-                        .toList());
-        return publishEarlierCommits(home)
-                .thenCompose(_ -> publisher.publish(home, commit))
-                .thenApply(_ -> {
-                    context.counters().add(Counters.Count.ROWS, commit.rows());
-                    return Outcome.DONE;
-                });
+                        .toList(),
+                StagedCommit.hashOf(call.replace()));
+        CompletableFuture<Void> published = call.replace() == null
+                ? publishEarlierCommits(home).thenCompose(_ -> publisher.publish(home, commit, null))
+                : replacer.commit(
+                        home,
+                        call,
+                        commit,
+                        () -> publishEarlierCommits(home),
+                        () -> settled(home, call).isEmpty());
+        return published.thenApply(_ -> {
+            context.counters().add(Counters.Count.ROWS, commit.rows());
+            return Outcome.DONE;
+        });
     }
 
     /** Small commits lie in the home's generations. A version that had this commit without them would show a job's output out of order. */

@@ -3,10 +3,12 @@ package io.tidewater.core.table;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.port.Lake.Upkeep;
+import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.time.Duration;
@@ -16,10 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts base tables' files and manifests, through the same commit as a merge. A shard has one round going at a time in
+ * Compacts base tables' files and manifests, removes rows, and purges old snapshots. A shard has one round going at a time in
  * each bucket, so one that stalls holds up no other shard's, and no other bucket's.
  */
 public final class Maintainer {
@@ -32,6 +35,7 @@ public final class Maintainer {
     private final Map<Tablet, Round> rounds = new HashMap<>();
 
     private final Renewals renewals;
+    private final Remover remover;
 
     /** For each bucket. */
     private final Map<Integer, Line> lines = new HashMap<>();
@@ -49,11 +53,27 @@ public final class Maintainer {
         this.pool = pool;
         this.publisher = publisher;
         this.renewals = publisher.renewals();
+        this.remover = new Remover(context, pool, publisher);
         context.log().onClose(() -> rounds.values().forEach(pool::remove));
         context.log().onClose(() -> rounds.values().forEach(Round::endStall));
     }
 
+    /** Removes these rows in rounds, and gives their number. The future is cancelled once that is no longer {@code wanted}. */
+    public CompletableFuture<Long> remove(Tablet home, Removal removal, BooleanSupplier wanted) {
+        return run(home, RemovalJob.stepwise(() -> removal, wanted, null));
+    }
+
+    public CompletableFuture<Long> run(Tablet home, RemovalJob job) {
+        if (!context.log().isOpen()) {
+            return Futures.failed(context.log().moved());
+        }
+        remover.add(home, job, () -> consider(home));
+        consider(home);
+        return job.outcome();
+    }
+
     public void consider(Tablet tablet) {
+        remover.endThoseOfDropped(tablet);
         if (!wantsMaintenance(tablet)) {
             return;
         }
@@ -98,6 +118,9 @@ public final class Maintainer {
     }
 
     private long leadOf(Tablet home) {
+        if (remover.isAwaited(home)) {
+            return LEAD.toNanos();
+        }
         if (renewals.upkeepOf(home) != Upkeep.RENEWAL) {
             return 0;
         }
@@ -108,14 +131,30 @@ public final class Maintainer {
         };
     }
 
-    /** Whether the table's version needs a round, now or later. That changes only with the version. */
-    public boolean hasWorkOn(Tablet tablet) {
-        return tablet.isHome() && !tablet.isDropped() && renewals.upkeepOf(tablet) != Upkeep.NONE;
+    /** For an {@link Agenda}: when the table may next want a round, if its version stays as it is. */
+    public long nextLookAt(Tablet tablet, long nowMillis) {
+        if (!tablet.isHome() || tablet.isDropped()) {
+            return Agenda.WHEN_CHANGED;
+        }
+        if (renewals.upkeepOf(tablet) != Upkeep.NONE || remover.hasJobsOn(tablet)) {
+            return Agenda.NEXT_ROUND;
+        }
+        Long purgeAt = tablet.home().base().purgeAtMillis();
+        // A purge goes by the store's clock, and an agenda by the node's.
+        return purgeAt == null ? Agenda.WHEN_CHANGED : nowMillis + purgeAt - context.commitTimeMillis();
+    }
+
+    private boolean wantsUpkeep(Tablet home) {
+        Long purgeAt = home.home().base().purgeAtMillis();
+        return (renewals.upkeepOf(home) != Upkeep.NONE && renewals.phaseOf(home) != Renewals.Phase.PUT_OFF)
+                || (purgeAt != null && purgeAt <= context.commitTimeMillis());
     }
 
     private boolean wantsMaintenance(Tablet tablet) {
-        return hasWorkOn(tablet)
-                && renewals.phaseOf(tablet) != Renewals.Phase.PUT_OFF
+        return tablet.isHome()
+                && !tablet.isDropped()
+                && (wantsUpkeep(tablet) || remover.hasJobsOn(tablet))
+                && !remover.holds(tablet)
                 && context.log().isOpen()
                 && !context.logIsStuck();
     }
@@ -153,7 +192,7 @@ public final class Maintainer {
 
         @Override
         public CompletableFuture<?> run(Workers.Worker worker) {
-            return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
+            return (wantsMaintenance(home) ? work(worker) : Futures.done()).whenComplete((_, failure) -> {
                 committing = null;
                 if (failure == null) {
                     rounds.remove(home);
@@ -171,7 +210,7 @@ public final class Maintainer {
                 }
                 Line line = lineOf(this);
                 line.hasOneInThePool = false;
-                if (failure == null && leadOf(home) > 0) {
+                if (failure == null && (leadOf(home) > 0 || remover.hasJobsOn(home))) {
                     consider(home);
                 }
                 advance(line);
@@ -188,6 +227,15 @@ public final class Maintainer {
             if (stall != null) {
                 stall.end();
             }
+        }
+
+        private CompletableFuture<Void> work(Workers.Worker worker) {
+            boolean wantsUpkeep = wantsUpkeep(home);
+            RemovalJob job = remover.take(home, wantsUpkeep);
+            if (job != null) {
+                return remover.run(home, job, worker, () -> committing = worker);
+            }
+            return wantsUpkeep ? rewrite(worker) : Futures.done();
         }
 
         private CompletableFuture<Void> rewrite(Workers.Worker worker) {

@@ -77,7 +77,8 @@ public final class Publisher {
         List<Merge> added() {
             return switch (change) {
                 case TableChange.Append append -> append.merges();
-                case TableChange.Commit _, TableChange.Alter _, TableChange.Replace _ -> List.of();
+                case TableChange.Commit _, TableChange.Alter _, TableChange.Replace _, TableChange.Remove _ ->
+                    List.of();
             };
         }
 
@@ -85,7 +86,7 @@ public final class Publisher {
         Schema schema() {
             return switch (change) {
                 case TableChange.Alter alter -> alter.newSchema();
-                case TableChange.Append _, TableChange.Commit _, TableChange.Replace _ -> null;
+                case TableChange.Append _, TableChange.Commit _, TableChange.Replace _, TableChange.Remove _ -> null;
             };
         }
     }
@@ -228,13 +229,33 @@ public final class Publisher {
                                         context.dueNow(home.ref().table()))));
     }
 
+    /** Gives the number of rows that the change has removed. That is none if it is given up, or not {@code wanted} in its turn. */
+    CompletableFuture<Long> publish(Tablet home, TableChange.Remove change, long upload, BooleanSupplier wanted) {
+        var step = new Step(
+                change, List.of(upload), null, context.dueNow(home.ref().table()));
+        return inTurn(
+                home,
+                () -> wanted.getAsBoolean()
+                        ? context.uploads()
+                                .withLot(
+                                        home.definition(),
+                                        lot -> store(home, step, lot)
+                                                .thenCompose(version -> swap(home, version, List.of())
+                                                        .thenApply(_ -> Objects.requireNonNull(version.removed())
+                                                                .rows())))
+                        : Futures.completed(0L));
+    }
+
     /** Completes once a version holds the transaction's parts. Fails if the record is refused, as a repeat's is. */
-    public CompletableFuture<Void> publish(Tablet home, StagedCommit staged) {
+    public CompletableFuture<Void> publish(
+            Tablet home, StagedCommit staged, TableChange.@Nullable Replacement replaces) {
         Environment env = context.env();
-        var change = new TableChange.Commit(staged.batches().stream()
-                .<Supplier<CompletableFuture<List<DataFile>>>>map(
-                        batch -> () -> FileList.fetch(env.store(), batch.listKey(), env.background()))
-                .toList());
+        var change = new TableChange.Commit(
+                staged.batches().stream()
+                        .<Supplier<CompletableFuture<List<DataFile>>>>map(
+                                batch -> () -> FileList.fetch(env.store(), batch.listKey(), env.background()))
+                        .toList(),
+                replaces);
         return inTurn(
                 home,
                 () -> commit(
@@ -250,7 +271,7 @@ public final class Publisher {
     private static boolean isOvertaken(Tablet home, TableChange change) {
         return switch (change) {
             case TableChange.Alter alter -> !alter.followsOn(home.definition());
-            case TableChange.Append _, TableChange.Commit _, TableChange.Replace _ -> false;
+            case TableChange.Append _, TableChange.Commit _, TableChange.Replace _, TableChange.Remove _ -> false;
         };
     }
 
@@ -263,10 +284,16 @@ public final class Publisher {
         line.appendDue = true;
         inTurn(home, () -> {
             line.appendDue = false;
-            List<Merge> merges = unpublished(home, line);
+            List<Merge> all = unpublished(home, line);
+            List<Merge> merges = home.cuts().firstTogether(all);
             CompletableFuture<Void> appended =
                     merges.isEmpty() ? Futures.done() : commit(home, appending(merges, dueOf(home)));
-            return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
+            return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure))
+                    .thenRun(() -> {
+                        if (!merges.isEmpty() && merges.size() < all.size()) {
+                            publishMerged(home);
+                        }
+                    });
         });
     }
 
@@ -278,7 +305,10 @@ public final class Publisher {
             Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
         var merges = new ArrayList<>(tablet.generations().merges());
         merges.add(record.merge().restore());
-        if (!tablet.isHome() || lines.containsKey(tablet) || !isDue(tablet, merges)) {
+        if (!tablet.isHome()
+                || lines.containsKey(tablet)
+                || !isDue(tablet, merges)
+                || tablet.cuts().firstTogether(merges).size() < merges.size()) {
             return stored.thenCompose(_ -> context.log().commit(record, paceOf(tablet)));
         }
         return inTurn(
@@ -383,6 +413,9 @@ public final class Publisher {
                     step.staged(),
                     step.change() instanceof TableChange.Alter alter && alter.changesRules()
                             ? SavedRules.of(alter.to().rules())
+                            : null,
+                    step.change() instanceof TableChange.Remove remove
+                            ? new LogRecord.Removed(remove.cut(), version.removedRows())
                             : null);
             return context.upload(version.uploads(), step.due()).thenApply(_ -> record);
         });
@@ -408,17 +441,17 @@ public final class Publisher {
         });
     }
 
-    private CompletableFuture<Void> inTurn(Tablet home, Supplier<CompletableFuture<Void>> commit) {
+    private <T> CompletableFuture<T> inTurn(Tablet home, Supplier<CompletableFuture<T>> commit) {
         Line line = lineOf(home);
         CompletableFuture<?> previous = line.last;
         CompletableFuture<Void> ended = Futures.pending();
         line.last = ended;
         line.commits++;
         return previous.thenCompose(_ -> home.isDropped()
-                        ? Futures.<Void>failed(Manifest.noSuchTable(home.ref()).toException())
+                        ? Futures.<T>failed(Manifest.noSuchTable(home.ref()).toException())
                         : commit.get())
                 .whenComplete((_, _) -> {
-                    if (--line.commits == 0 && (home.isDropped() || !line.appendDue)) {
+                    if (--line.commits == 0 && (home.isDropped() || (!line.appendDue && line.offered.isEmpty()))) {
                         lines.remove(home, line);
                     }
                     if (line.commits > 0) {

@@ -119,7 +119,8 @@ public final class Auditor {
         // A restored table's first snapshot adds all its rows, however they came.
         boolean mayAddRows = summary.addedMerges() > 0 || snapshot.parentSnapshotId() == null;
         if (summary.total().rows() != parent.total().rows() + summary.netAddedRows()
-                || (!mayAddRows && summary.netAddedRows() != 0)) {
+                || (!mayAddRows && summary.netAddedRows() > 0)
+                || (!summary.isDelete() && summary.netAddedRows() < 0)) {
             problems.add("the rows of snapshot " + snapshot.snapshotId() + " do not follow from its parent's");
         }
     }

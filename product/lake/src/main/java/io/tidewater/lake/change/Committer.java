@@ -3,32 +3,42 @@ package io.tidewater.lake.change;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
+import io.tidewater.lake.history.Replacements;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
+import io.tidewater.lake.maintenance.PreparedRemoval;
 import io.tidewater.lake.maintenance.PreparedRewrite;
 import io.tidewater.lake.maintenance.Rewriter;
+import io.tidewater.lake.maintenance.Sifter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the version that a {@link TableChange} makes of its parent. Thread-safe. */
 public final class Committer {
+    /** A removal adds several snapshots and no fresh manifest, so nothing else might make a round due. */
+    private static final int MOST_SNAPSHOTS_IN_FILE = 16;
+
     private final Commit.Factory commits;
     private final Manifests manifests;
     private final History history;
     private final Rewriter relister;
+    private final Sifter sifter;
     private final Executor listing;
 
     /**
@@ -36,7 +46,13 @@ public final class Committer {
      * @param listing writes a transaction's manifests, which may be many
      */
     public Committer(
-            Commit.Factory commits, Manifests manifests, History history, Rewriter relister, Executor listing) {
+            Commit.Factory commits,
+            Manifests manifests,
+            History history,
+            Rewriter relister,
+            Sifter sifter,
+            Executor listing) {
+        this.sifter = sifter;
         this.listing = listing;
         this.commits = commits;
         this.manifests = manifests;
@@ -55,7 +71,9 @@ public final class Committer {
                         nowMillis,
                         commit -> append(commit, table, parent, merges, keyPrefix, nowMillis));
             case TableChange.Commit staged ->
-                listStaged(table, parent, staged, keyPrefix, nowMillis, sink)
+                siftReplaced(table, parent, staged.replaces(), keyPrefix, nowMillis, sink)
+                        .thenCompose(
+                                replaced -> listStaged(table, parent, staged, replaced, keyPrefix, nowMillis, sink))
                         .thenCompose(build -> commits.after(parent, table, keyPrefix, nowMillis, build));
             case TableChange.Alter alter -> {
                 TableDefinition altered = alter.to();
@@ -69,6 +87,16 @@ public final class Committer {
                         keyPrefix,
                         nowMillis,
                         commit -> ((PreparedRewrite) rewrite).finish(commit, table));
+            case TableChange.Remove remove ->
+                commits.after(
+                        parent,
+                        table,
+                        keyPrefix,
+                        nowMillis,
+                        commit -> commit.finish(
+                                !sifter.apply((PreparedRemoval) remove.sifted(), commit, table, keyPrefix, nowMillis)
+                                        || parent.wantsMaintenance()
+                                        || commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE));
         };
     }
 
@@ -91,16 +119,44 @@ public final class Committer {
         return finishAppend(commit, table, parent, nowMillis);
     }
 
+    /** Splits whatever files are still in the way of a replacement. */
+    private CompletableFuture<Optional<PreparedRemoval>> siftReplaced(
+            TableDefinition table,
+            BaseTable parent,
+            TableChange.@Nullable Replacement replaces,
+            String keyPrefix,
+            long nowMillis,
+            Sink sink) {
+        return replaces == null || parent.manifestListKey() == null
+                ? Futures.completed(Optional.empty())
+                : commits.cache()
+                        .fetch(parent)
+                        .thenCompose(contents -> sifter.sift(
+                                table,
+                                commits.specs().of(table),
+                                contents,
+                                replaces.removal(),
+                                Sifter.Reach.DROP_ALL,
+                                keyPrefix,
+                                nowMillis,
+                                sink))
+                        .thenApply(Optional::of);
+    }
+
     /** Stores the manifests of a transaction's files, and gives what then finishes the commit. */
     private CompletableFuture<Function<Commit, Version>> listStaged(
             TableDefinition table,
             BaseTable parent,
             TableChange.Commit staged,
+            Optional<PreparedRemoval> replaced,
             String keyPrefix,
             long nowMillis,
             Sink sink) {
         return commits.metadataOf(parent, table).thenCompose(metadata -> {
-            long snapshotId = SnapshotIds.ofAppendTo(metadata, nowMillis);
+            long sequence = metadata.lastSequenceNumber()
+                    + replaced.map(PreparedRemoval::snapshots).orElse(0)
+                    + 1;
+            long snapshotId = SnapshotIds.ofStepFrom(metadata, sequence, nowMillis);
             var spec = commits.specs().of(table);
             return new StagedManifests(
                             (files, prefix) -> manifests.writeFresh(spec, files, snapshotId, prefix),
@@ -109,9 +165,19 @@ public final class Committer {
                             listing)
                     .list(staged)
                     .thenApply(listed -> commit -> {
+                        replaced.ifPresent(removal -> sifter.apply(removal, commit, table, keyPrefix, nowMillis));
                         Summary summary = commit.parentSummary()
-                                .afterCommit(staged.batches().size(), listed.amount());
+                                .afterCommit(staged.batches().size(), listed.amount(), staged.replaces() != null);
                         commit.addSnapshot(snapshotId, commit.manifests(), listed.manifests(), summary);
+                        TableChange.Replacement replaces = staged.replaces();
+                        if (replaces != null) {
+                            commit.changeProperties(old -> Replacements.in(old)
+                                    .with(sequence, replaces.where())
+                                    .listedIn(old));
+                            if (commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE) {
+                                return commit.finish(true);
+                            }
+                        }
                         return finishAppend(commit, table, parent, nowMillis);
                     });
         });

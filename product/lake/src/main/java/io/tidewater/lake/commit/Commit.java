@@ -8,6 +8,7 @@ import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
+import io.tidewater.lake.history.Purges;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Metadata;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
@@ -32,13 +34,14 @@ public final class Commit {
     private final TableDefinition table;
     private final Metadata parent;
     private final String keyPrefix;
-    private final long timestampMillis;
+    private long timestampMillis;
     private final List<Snapshot> snapshots;
     private final List<Upload> uploads = new ArrayList<>();
     private final List<String> obsolete = new ArrayList<>();
     private List<Manifest> manifests;
     private Map<String, String> properties;
     private Timeline timeline = Timeline.FIRST;
+    private long removedRows;
 
     private Commit(
             LakeStore store,
@@ -125,8 +128,22 @@ public final class Commit {
         return parent;
     }
 
+    /** That of the snapshot which the next one will follow. */
     public Summary parentSummary() {
-        return Summary.of(parent.currentSnapshot());
+        return Summary.of(snapshots.isEmpty() ? null : snapshots.getLast());
+    }
+
+    /** That of the newest snapshot so far. */
+    public long sequence() {
+        return snapshots.isEmpty() ? 0 : snapshots.getLast().sequenceNumber();
+    }
+
+    public int snapshotsInFile() {
+        return snapshots.size();
+    }
+
+    public void changeProperties(UnaryOperator<Map<String, String>> change) {
+        properties = change.apply(properties);
     }
 
     /** The parent's manifests, or the new snapshot's once it is added. */
@@ -140,7 +157,11 @@ public final class Commit {
 
     /** Adds a snapshot of some of the parent's manifests and some new ones. */
     public void addSnapshot(long id, List<Manifest> kept, List<Manifest> added, Summary summary) {
-        long sequence = parent.lastSequenceNumber() + 1;
+        long sequence = sequence() + 1;
+        long earlier = sequence() - parent.lastSequenceNumber();
+        // Followers tell snapshots apart by their times.
+        timestampMillis += earlier == 0 ? 0 : 1;
+        removedRows += Math.max(0, -summary.netAddedRows());
         Long parentId = snapshots.isEmpty() ? null : snapshots.getLast().snapshotId();
         if (summary.isAppend()) {
             timeline = timeline.at(sequence);
@@ -151,8 +172,10 @@ public final class Commit {
         }
         // Oldest rows first, which is the order in which a scan returns them.
         manifests.sort(Comparator.comparingLong(Manifest::minSequenceNumber));
-        Upload list =
-                CheckedKeys.name(keyPrefix + "l", ".list.avro", ManifestLists.write(id, parentId, sequence, manifests));
+        Upload list = CheckedKeys.name(
+                keyPrefix + (earlier == 0 ? "l" : "l" + earlier),
+                ".list.avro",
+                ManifestLists.write(id, parentId, sequence, manifests));
         uploads.add(list);
         int schemaId = Math.max(table.schemaId(), parent.currentSchemaId());
         snapshots.add(new Snapshot(
@@ -196,6 +219,10 @@ public final class Commit {
                         store.keyOf(snapshots.getLast().manifestList()),
                         snapshots.getLast().snapshotId(),
                         wantsMaintenance);
-        return new Version(base.on(timeline), List.copyOf(uploads), List.copyOf(obsolete));
+        return new Version(
+                base.on(timeline).purgedAt(Purges.in(properties).nextAtMillis()),
+                List.copyOf(uploads),
+                List.copyOf(obsolete),
+                removedRows);
     }
 }

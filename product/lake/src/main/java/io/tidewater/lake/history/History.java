@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +19,8 @@ import java.util.stream.IntStream;
  * of the metadata file into segments, and expires the oldest. {@link WholeHistory} puts them back for readers.
  *
  * <p>A snapshot's age runs from the next append, because until then a consumer could have stopped at it: Spark's position
- * never moves onto a round of maintenance. One more is kept than that needs, to stand for all that has expired. Thread-safe.
+ * never moves onto a round of maintenance. One more is kept than that needs, to stand for all that has expired.
+ * Snapshots that reach removed rows go by {@link Purges} too, which wait for no append. Thread-safe.
  */
 public final class History {
     /** A consumer that is away for six hours has one more in which to catch up. */
@@ -62,26 +64,51 @@ public final class History {
         return secondReplacedAt(datedSegmentsOf(table), table.snapshots()) <= nowMillis - 2 * keepMillis;
     }
 
+    public Duration purgeDelay() {
+        return Duration.ofMillis(keepMillis + keepMillis / SPAN_DIVISOR);
+    }
+
+    /** The properties of a table whose snapshots before this one reach rows that have just been removed. */
+    public Map<String, String> purgingBefore(long sequence, Map<String, String> properties, long nowMillis) {
+        return Purges.in(properties)
+                .with(sequence, nowMillis + keepMillis, nowMillis + purgeDelay().toMillis())
+                .listedIn(properties);
+    }
+
     /** It can be applied to any later version that only appends and schema changes have led to. */
-    public CompletableFuture<Change> tidy(Metadata table, String keyPrefix) {
+    public CompletableFuture<Change> tidy(Metadata table, String keyPrefix, long nowMillis) {
+        long oldestKept = Purges.in(table.properties()).oldestKeptAt(nowMillis);
+        Purges pending = Purges.in(table.properties()).after(oldestKept);
         long horizon = table.lastUpdatedMs() - keepMillis;
         var segments = new ArrayList<>(datedSegmentsOf(table));
         var line = new ArrayList<>(table.snapshots());
         var expired = new ArrayList<SegmentRef>();
         while (!segments.isEmpty()
                 && (secondReplacedAt(segments, line) <= horizon
+                        || segments.getFirst().firstSequence() < oldestKept
                         || count(segments) - segments.getFirst().snapshots() >= MOST_SNAPSHOTS)) {
             expired.add(segments.removeFirst());
         }
         var obsolete = new ArrayList<String>();
-        while (segments.isEmpty() && secondReplacedAt(segments, line) <= horizon) {
+        while (segments.isEmpty()
+                && !line.isEmpty()
+                && (secondReplacedAt(segments, line) <= horizon
+                        || line.getFirst().sequenceNumber() < oldestKept)) {
             Segment.before(line.subList(0, 2)).keys(store).forEach(obsolete::add);
             line.removeFirst();
         }
         long firstReplacedAt = replacedAt(line, 0);
         int movable = line.size() - LEFT_IN_FILE;
-        int moved = movable < SMALLEST_SEGMENT ? 0 : movable;
-        List<SegmentRef> joined = moved == 0 ? List.of() : takeJoinable(segments, moved, table.lastUpdatedMs());
+        long firstInFile = line.isEmpty() ? 0 : line.getFirst().sequenceNumber();
+        int moved =
+                movable < SMALLEST_SEGMENT ? 0 : (int) Math.min(movable, pending.nextAfter(firstInFile) - firstInFile);
+        List<SegmentRef> joined = moved == 0
+                ? List.of()
+                : takeJoinable(
+                        segments,
+                        moved,
+                        table.lastUpdatedMs(),
+                        segment -> pending.nextAfter(segment.firstSequence()) > firstInFile);
         joined.forEach(segment -> obsolete.add(segment.key()));
         return keysOf(expired)
                 .thenCombineAsync(
@@ -98,10 +125,14 @@ public final class History {
                                         count(joined) + moved,
                                         joined.isEmpty()
                                                 ? firstReplacedAt
-                                                : joined.getFirst().replacedAtMillis()));
+                                                : joined.getFirst().replacedAtMillis(),
+                                        joined.isEmpty()
+                                                ? firstInFile
+                                                : joined.getFirst().firstSequence()));
                             }
                             long first = line.isEmpty() ? 0 : line.get(moved).sequenceNumber();
-                            return new Change(first, SegmentRef.listedIn(table, segments), uploads, obsolete);
+                            return new Change(
+                                    first, pending.listedIn(SegmentRef.listedIn(table, segments)), uploads, obsolete);
                         },
                         executor);
     }
@@ -110,7 +141,11 @@ public final class History {
     private static List<SegmentRef> datedSegmentsOf(Metadata table) {
         return SegmentRef.allIn(table).stream()
                 .map(segment -> segment.replacedAtMillis() == NOT_YET
-                        ? new SegmentRef(segment.key(), segment.snapshots(), firstAppendAt(table.snapshots(), 0))
+                        ? new SegmentRef(
+                                segment.key(),
+                                segment.snapshots(),
+                                firstAppendAt(table.snapshots(), 0),
+                                segment.firstSequence())
                         : segment)
                 .toList();
     }
@@ -130,10 +165,12 @@ public final class History {
     }
 
     /** A snapshot is written again only into a segment of twice the size, so a logarithmic number of times. */
-    private List<SegmentRef> takeJoinable(List<SegmentRef> segments, int added, long nowMillis) {
+    private List<SegmentRef> takeJoinable(
+            List<SegmentRef> segments, int added, long nowMillis, Predicate<SegmentRef> purgedAlike) {
         var joined = new ArrayList<SegmentRef>();
         int size = added;
         while (!segments.isEmpty()
+                && purgedAlike.test(segments.getLast())
                 && segments.getLast().snapshots() < 2 * size
                 && segments.getLast().snapshots() + size <= LARGEST_SEGMENT
                 && nowMillis - segments.getLast().replacedAtMillis() <= keepMillis / SPAN_DIVISOR) {

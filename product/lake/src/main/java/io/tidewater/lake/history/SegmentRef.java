@@ -12,8 +12,9 @@ import java.util.Map;
  * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
  *
  * @param replacedAtMillis the time of the first append after its first snapshot, or the greatest long until a round has seen one
+ * @param firstSequence that of its first snapshot, or 0 if format 2 made it
  */
-public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
+public record SegmentRef(String key, int snapshots, long replacedAtMillis, long firstSequence) {
     private static final String PROPERTY = "tidewater.history";
 
     /** Oldest first. */
@@ -23,7 +24,11 @@ public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
                 ? List.of()
                 : Arrays.stream(listed.split(",", -1))
                         .map(entry -> entry.split(":", -1))
-                        .map(parts -> new SegmentRef(parts[0], Integer.parseInt(parts[1]), Long.parseLong(parts[2])))
+                        .map(parts -> new SegmentRef(
+                                parts[0],
+                                Integer.parseInt(parts[1]),
+                                Long.parseLong(parts[2]),
+                                parts.length > 3 ? Long.parseLong(parts[3]) : 0))
                         .toList();
     }
 
@@ -35,7 +40,8 @@ public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
             properties.put(
                     PROPERTY,
                     segments.stream()
-                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis)
+                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis + ":"
+                                    + segment.firstSequence)
                             .collect(joining(",")));
         }
         return properties;

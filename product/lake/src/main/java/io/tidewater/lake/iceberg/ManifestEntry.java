@@ -1,5 +1,6 @@
 package io.tidewater.lake.iceberg;
 
+import java.util.Objects;
 import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,17 @@ public record ManifestEntry(
         return listedBefore(Status.DELETED, snapshotId, file);
     }
 
-    ManifestEntry withoutStatistics() {
+    /** The same file as dropped by that snapshot. This entry was first listed at {@code listedAt}. */
+    public ManifestEntry droppedBy(long snapshot, long listedAt) {
+        return new ManifestEntry(
+                Status.DELETED,
+                snapshot,
+                dataSequenceNumber,
+                Objects.requireNonNullElse(fileSequenceNumber, listedAt),
+                file);
+    }
+
+    public ManifestEntry withoutStatistics() {
         return new ManifestEntry(status, snapshotId, dataSequenceNumber, fileSequenceNumber, file.copyWithoutStats());
     }
 

@@ -16,7 +16,12 @@ public final class SnapshotIds {
     private SnapshotIds() {}
 
     public static long ofAppendTo(Metadata parent, long nowMillis) {
-        return at(parent, parent.lastSequenceNumber() + 1, nowMillis);
+        return ofStepFrom(parent, parent.lastSequenceNumber() + 1, nowMillis);
+    }
+
+    /** For any of the snapshots that the version after this one adds. */
+    public static long ofStepFrom(Metadata parent, long sequence, long nowMillis) {
+        return at(parent, sequence, nowMillis);
     }
 
     /**

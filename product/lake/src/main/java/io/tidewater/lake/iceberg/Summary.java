@@ -27,9 +27,12 @@ public record Summary(Map<String, String> entries) {
     /** How many staged batches this snapshot added, if it is a transaction's commit. */
     private static final String STAGED_BATCHES = "tidewater.staged-batches";
 
+    /** Marks an append whose rows take the place of others, for followers that go by snapshots. */
+    private static final String REPLACEMENT = "tidewater.replacement";
+
     /** An amount of data files. */
     public record Amount(long files, long rows, long bytes) {
-        static final Amount NONE = new Amount(0, 0, 0);
+        public static final Amount NONE = new Amount(0, 0, 0);
 
         public static Amount ofEncoded(List<io.tidewater.api.table.DataFile> files) {
             return new Amount(
@@ -79,15 +82,27 @@ public record Summary(Map<String, String> entries) {
     }
 
     /** The summary of a child that adds a transaction's staged batches, which are of no generation. */
-    public Summary afterCommit(int batches, Amount added) {
+    public Summary afterCommit(int batches, Amount added, boolean replaces) {
         var child = child("append", added, Amount.NONE, totalGenerations());
         child.put(STAGED_BATCHES, Integer.toString(batches));
+        if (replaces) {
+            child.put(REPLACEMENT, "true");
+        }
         return new Summary(child);
     }
 
     /** The summary of a child that holds the same rows in other files. */
     public Summary afterRewrite(Amount added, Amount removed, List<String> replacedKeys) {
-        var child = child("replace", added, removed, totalGenerations());
+        return afterRemoving("replace", added, removed, replacedKeys);
+    }
+
+    /** The summary of a child that lacks some whole files. */
+    public Summary afterDelete(Amount removed, List<String> replacedKeys) {
+        return afterRemoving("delete", Amount.NONE, removed, replacedKeys);
+    }
+
+    private Summary afterRemoving(String operation, Amount added, Amount removed, List<String> replacedKeys) {
+        var child = child(operation, added, removed, totalGenerations());
         child.put("deleted-data-files", Long.toString(removed.files));
         child.put("deleted-records", Long.toString(removed.rows));
         child.put("removed-files-size", Long.toString(removed.bytes));
@@ -121,7 +136,8 @@ public record Summary(Map<String, String> entries) {
     /** What streaming readers need, and how far the snapshot reaches, for one that is kept only as history. */
     public Summary shortened() {
         var kept = new LinkedHashMap<>(entries);
-        kept.keySet().retainAll(Set.of("operation", "added-data-files", "added-records", TOTAL_GENERATIONS));
+        kept.keySet()
+                .retainAll(Set.of("operation", "added-data-files", "added-records", TOTAL_GENERATIONS, REPLACEMENT));
         return new Summary(kept);
     }
 
@@ -134,6 +150,10 @@ public record Summary(Map<String, String> entries) {
 
     public boolean isAppend() {
         return "append".equals(entries.get("operation"));
+    }
+
+    public boolean isDelete() {
+        return "delete".equals(entries.get("operation"));
     }
 
     public Amount total() {

@@ -2,6 +2,7 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -13,6 +14,7 @@ import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.OpenFile;
 import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.parquet.RowGroupReader;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,18 +55,27 @@ final class FileRewriter {
                 .thenComposeAsync(
                         stamps -> rewrite(
                                 files,
-                                Stamps.concat(stamps.stream().map(Supplier::get).toList())),
+                                Stamps.concat(stamps.stream().map(Supplier::get).toList()),
+                                ChosenRows.all()),
                         executor);
     }
 
-    private CompletableFuture<Void> rewrite(List<OpenFile> files, Stamps stamps) {
+    /** The same for only some rows of one file. */
+    CompletableFuture<Void> rewrite(OpenFile file, BitSet rows) {
+        return file.fetchStamps()
+                .thenComposeAsync(
+                        stamps -> rewrite(List.of(file), stamps.get().select(rows), new ChosenRows(rows)), executor);
+    }
+
+    private CompletableFuture<Void> rewrite(List<OpenFile> files, Stamps stamps, ChosenRows chosen) {
         FileSchemas.Shape shape = shapeOf(files);
         DataFileEncoder.Output output =
                 encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps);
         Schema filled = shape.filled();
         CompletableFuture<Void> added = storeHeld();
         for (OpenFile file : files) {
-            added = added.thenComposeAsync(_ -> addRows(file, file.parseFooter().rowGroups(filled), output), executor);
+            added = added.thenComposeAsync(
+                    _ -> addRows(file, file.parseFooter().rowGroups(filled), chosen, output), executor);
         }
         return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
             if (failure != null) {
@@ -85,15 +96,20 @@ final class FileRewriter {
     }
 
     private CompletableFuture<Void> addRows(
-            OpenFile file, Iterator<RowGroupReader> groups, DataFileEncoder.Output output) {
+            OpenFile file, Iterator<RowGroupReader> groups, ChosenRows chosen, DataFileEncoder.Output output) {
         if (!groups.hasNext()) {
             return Futures.done();
         }
         RowGroupReader group = groups.next();
-        CompletableFuture<Void> written = mayCopyFrom(file) && output.tryCopy(group, file.tail())
+        ChosenRows own = chosen.next(group.rowCount());
+        CompletableFuture<Void> written = own.areNone()
+                        || (own.areAll() && mayCopyFrom(file) && output.tryCopy(group, file.tail()))
                 ? Futures.done()
-                : file.fetch(group, Runnable::run).thenAcceptAsync(batches -> output.write(batches.get()), executor);
-        return written.thenCompose(_ -> storeHeld()).thenComposeAsync(_ -> addRows(file, groups, output), executor);
+                : file.fetch(group, Runnable::run)
+                        .thenAcceptAsync(batches -> output.write(Iterators.map(batches.get(), own::among)), executor);
+        return written.thenCompose(_ -> storeHeld())
+                .thenCompose(_ -> sink.giveWay())
+                .thenComposeAsync(_ -> addRows(file, groups, chosen, output), executor);
     }
 
     /** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */

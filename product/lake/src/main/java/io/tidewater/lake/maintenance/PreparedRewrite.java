@@ -41,26 +41,37 @@ public record PreparedRewrite(
         implements Rewrite {
     /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
     public Version finish(Commit commit, TableDefinition table) {
-        commit.discard(wasted);
+        List<Manifest> kept = keptOf(commit);
+        return commit.finish(!applyTo(commit, table) || more || Policy.isDue(table, kept, 0));
+    }
+
+    private List<Manifest> keptOf(Commit commit) {
         Set<String> oldPaths = oldManifests.stream().map(Manifest::path).collect(toSet());
-        List<Manifest> kept = commit.manifests().stream()
+        return commit.manifests().stream()
                 .filter(manifest -> !oldPaths.contains(manifest.path()))
                 .toList();
-        if (kept.size() != commit.manifests().size() - oldPaths.size()) {
+    }
+
+    /** Adds its snapshot to the commit, or says that it has been given up. */
+    boolean applyTo(Commit commit, TableDefinition table) {
+        commit.discard(wasted);
+        List<Manifest> kept = keptOf(commit);
+        if (kept.size() != commit.manifests().size() - oldManifests.size()) {
             if (table.schemaId() != schemaId) {
                 // The change of schema has listed these files again, so the round starts afresh.
                 commit.discard(stored);
                 commit.discard(uploads.stream().map(Upload::key).toList());
-                return commit.finish(true);
+                return false;
             }
             throw new TidewaterException(
                     ErrorCode.INTERNAL, "another rewrite of " + table.name() + " was committed during this one");
         }
-        if (!oldPaths.isEmpty()) {
+        // A purge may leave one snapshot, which cannot both stand for those that have gone and be the current one.
+        if (!oldManifests.isEmpty() || (commit.sequence() > 1 && history.firstSequence() == commit.sequence())) {
             commit.addSnapshot(
                     snapshotId, kept, newManifests, commit.parentSummary().afterRewrite(added, removed, replacedKeys));
         }
         commit.apply(history);
-        return commit.finish(more || Policy.isDue(table, kept, 0));
+        return true;
     }
 }

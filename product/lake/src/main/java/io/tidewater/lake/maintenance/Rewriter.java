@@ -100,6 +100,7 @@ public final class Rewriter {
         private final List<Manifest> folded;
         private final String keyPrefix;
         private final long snapshotId;
+        private final long nowMillis;
         private final List<Manifests.Written> written = new ArrayList<>();
         private Map<String, Long> addedBy = Map.of();
 
@@ -115,6 +116,7 @@ public final class Rewriter {
             this.metadata = metadata;
             this.folded = folded;
             this.keyPrefix = keyPrefix;
+            this.nowMillis = nowMillis;
             this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
@@ -127,7 +129,7 @@ public final class Rewriter {
             return compaction
                     .fetch()
                     .thenCombineAsync(
-                            history.tidy(metadata, keyPrefix),
+                            history.tidy(metadata, keyPrefix, nowMillis),
                             (_, tidied) -> compaction
                                     .run(encoder, sink, executor)
                                     .thenApply(compacted -> fold(entries, files, compacted, tidied)),

@@ -64,7 +64,8 @@ final class FilterExpressions {
         Expression orNaN = isReal(value) ? Expressions.isNaN(name) : Expressions.alwaysFalse();
         return switch (operator) {
             case EQUAL -> Expressions.equal(name, value);
-            case NOT_EQUAL -> present(field);
+            case NOT_EQUAL ->
+                Expressions.or(Expressions.lessThan(name, value), compare(field, Operator.GREATER, value));
             case LESS -> Expressions.lessThan(name, value);
             case LESS_OR_EQUAL -> Expressions.lessThanOrEqual(name, value);
             case GREATER -> Expressions.or(Expressions.greaterThan(name, value), orNaN);

@@ -21,7 +21,7 @@ import org.apache.iceberg.expressions.Projections;
 import org.jspecify.annotations.Nullable;
 
 /** Says which manifests, files and row groups may hold a row that passes a filter and is new enough. Not thread-safe. */
-final class Pruner {
+public final class Pruner {
     private final long since;
     private final boolean filtered;
     private final ManifestEvaluator manifests;
@@ -29,7 +29,7 @@ final class Pruner {
     private final InclusiveMetricsEvaluator statistics;
     private final InclusiveMetricsEvaluator failing;
 
-    Pruner(PartitionSpec spec, @Nullable Filter filter, long since) {
+    public Pruner(PartitionSpec spec, @Nullable Filter filter, long since) {
         this.since = since;
         filtered = filter != null;
         Expression rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
@@ -53,24 +53,28 @@ final class Pruner {
         return new Filter.Or(reasons);
     }
 
-    boolean mayMatch(Manifest manifest) {
+    public boolean mayMatch(Manifest manifest) {
         return manifest.sequenceNumber() > since
                 && (manifest.partitionSpecId() == DisputedPartitions.SPEC_ID || manifests.eval(manifest));
     }
 
-    boolean mayMatch(DataFile file) {
+    public boolean mayMatch(DataFile file) {
         return (since == 0 || FileStamps.of(file).newest() > since)
                 && (file.specId() == DisputedPartitions.SPEC_ID || partitions.eval(file.partition()))
                 && statistics.eval(file);
     }
 
-    boolean mayMatch(RowGroupReader group) {
+    public boolean mayMatch(RowGroupReader group) {
         return !filtered || statistics.eval(asFile(group));
     }
 
     /** Whether its statistics show that every row passes. */
-    boolean allMatch(RowGroupReader group) {
+    public boolean allMatch(RowGroupReader group) {
         return !filtered || !failing.eval(asFile(group));
+    }
+
+    public boolean allMatch(DataFile file) {
+        return !filtered || !failing.eval(file);
     }
 
     private static DataFile asFile(RowGroupReader group) {

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryData;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -96,9 +97,25 @@ public final class Stamps {
 
     /** The rows whose stamps are above this one. */
     public BitSet after(long since) {
-        var later = new BitSet();
-        forEachRun(runs, (stamp, from, to) -> later.set(Math.toIntExact(from), Math.toIntExact(to), stamp > since));
-        return later;
+        return rowsWith(stamp -> stamp > since);
+    }
+
+    public BitSet rowsWith(LongPredicate wanted) {
+        var found = new BitSet();
+        forEachRun(
+                runs, (stamp, from, to) -> found.set(Math.toIntExact(from), Math.toIntExact(to), wanted.test(stamp)));
+        return found;
+    }
+
+    /** Of only these rows. */
+    public Stamps select(BitSet chosen) {
+        var some = new Builder();
+        forEachRun(
+                runs,
+                (stamp, from, to) -> some.add(
+                        stamp,
+                        chosen.get(Math.toIntExact(from), Math.toIntExact(to)).cardinality()));
+        return some.build();
     }
 
     private interface Run {

@@ -101,6 +101,7 @@ final class FirstStates {
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 generations,
                 last + 1,
+                List.of(),
                 null,
                 null);
     }

@@ -177,6 +177,10 @@ final class TableMove implements BaseCopier.Target {
                 && fitted.base().timeline().sequence() < old.base().timeline().sequence()) {
             fitted = fitted.withTablets(tablet -> tablet.withFlaw("the base table lacks the rows of a staged commit"));
         }
+        if (old.base().purgeAtMillis() != null) {
+            fitted =
+                    fitted.withTablets(tablet -> tablet.withFlaw("the base table may hold rows that had been removed"));
+        }
         return fitted.withTablets(tablet ->
                 tablet.flaws().equals(old.tablets().get(tablet.index()).flaws())
                         ? tablet

@@ -48,7 +48,8 @@ public final class AuditLog {
     private static boolean isLogged(Call<?> call) {
         return switch (call) {
             case Call.ChangeTable change -> !change.dryRun();
-            case Call.LimitNamespace _, Call.DropTable _ -> true;
+            case Call.CommitParts commit -> commit.replace() != null;
+            case Call.LimitNamespace _, Call.DropTable _, Call.BeginDelete _, Call.DeleteRows _ -> true;
             default -> false;
         };
     }

@@ -63,6 +63,16 @@ public record Grant(Map<String, Role> roles, String bearer) {
         }
     }
 
+    /** The call as it goes on from this bearer. Only the table's home knows whether one who is no admin may replace its rows. */
+    @SuppressWarnings("unchecked") // It stays the same kind of call.
+    public <C extends Call<?>> C mark(C call) {
+        return call instanceof Call.CommitParts commit
+                        && commit.replace() != null
+                        && !allows(Role.ADMIN, commit.table().namespace())
+                ? (C) commit.asWriter()
+                : call;
+    }
+
     Grant with(Role role, String namespace) {
         var all = new HashMap<>(roles);
         all.merge(namespace, role, (held, added) -> held.includes(added) ? held : added);
@@ -79,6 +89,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
         return switch (call) {
             case Call.Append _, Call.OpenStream _, Call.DeleteStream _ -> Role.WRITE;
             case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
+            case Call.CommitParts commit when commit.replace() != null && !commit.needsPermit() -> Role.ADMIN;
             case Call.OpenTransaction _, Call.CommitParts _, Call.DeleteTransaction _ -> Role.WRITE;
             case Call.ListTransactions _, Call.TableStats _ -> Role.READ;
             case Call.Seal _, Call.Compact _, Call.Watch _, Call.ScanTable _ -> Role.READ;

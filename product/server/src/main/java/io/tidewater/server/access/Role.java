@@ -8,7 +8,7 @@ public enum Role {
     READ,
     /** Open, append to and delete streams. */
     WRITE,
-    /** Create, alter and drop tables. */
+    /** Create, alter and drop tables, and remove rows. */
     ADMIN,
     /** Send the calls between nodes. */
     NODE;

@@ -61,11 +61,19 @@ public final class CallRules {
                 within("token", commit.token(), 1, Long.MAX_VALUE);
                 within("number", commit.number(), 1, MAX_COUNTER);
                 cursor(commit.cursor());
-                parts(commit.parts());
+                parts(commit.parts(), commit.replace() == null ? 1 : 0);
+                text("replace", commit.replace(), Limits.MAX_FILTER_LENGTH);
             }
             case Call.DeleteTransaction delete -> {
                 tableId(delete.tableId());
                 name("name", delete.name(), Limits.MAX_STREAM_NAME_LENGTH);
+            }
+            case Call.BeginDelete begin -> delete(begin.id(), begin.where());
+            case Call.DeleteRows delete -> {
+                delete(delete.id(), delete.where());
+                tableId(delete.tableId());
+                within("schema_id", delete.schemaId(), 0, Integer.MAX_VALUE);
+                within("wait_millis", delete.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
             }
             case Call.CreateTable create -> {
                 require(UUID.matcher(create.tableId()).matches(), "table_id must be a UUID in lower case");
@@ -143,14 +151,19 @@ public final class CallRules {
         }
     }
 
-    private static void parts(List<Part> parts) {
-        within("the length of parts", parts.size(), 1, Limits.MAX_PARTS_PER_COMMIT);
+    private static void parts(List<Part> parts, int fewest) {
+        within("the length of parts", parts.size(), fewest, Limits.MAX_PARTS_PER_COMMIT);
         var ids = new HashSet<String>();
         for (Part part : parts) {
             require(UUID.matcher(part.id()).matches(), "a part's id must be a UUID in lower case");
             within("batches", part.batches(), 1, Integer.MAX_VALUE);
             require(ids.add(part.id()), "the commit names part " + part + " twice");
         }
+    }
+
+    private static void delete(String id, String where) {
+        require(UUID.matcher(id).matches(), "a delete's id must be a UUID in lower case");
+        name("where", where, Limits.MAX_FILTER_LENGTH);
     }
 
     private static void stream(String tableId, String stream) {

@@ -3,6 +3,7 @@ package io.tidewater.server.calls;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
@@ -32,7 +33,7 @@ final class Forwarding {
     private Forwarding() {}
 
     static <R extends Reply> CompletableFuture<R> send(Caller owners, Call.Routed<R> call) {
-        long limit = LIMIT_MILLIS + (call instanceof Call.Watch watch ? watch.waitMillis() : 0);
+        long limit = LIMIT_MILLIS + Deadlines.waitMillis(call);
         var lastRetry = new AtomicReference<@Nullable TidewaterException>();
         return Operation.run(
                 owners,

@@ -48,7 +48,8 @@ public final class Gateway {
     public Caller callerFor(Grant grant) {
         return new Caller() {
             @Override
-            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
+            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> sent) {
+                Call.Routed<R> call = grant.mark(sent);
                 return checked(
                         call,
                         grant,
@@ -69,7 +70,7 @@ public final class Gateway {
         return new Service() {
             @Override
             public void check(Call<?> call) {
-                grant.require(call);
+                grant.require(grant.mark(call));
                 CallRules.check(call);
             }
 
@@ -100,7 +101,8 @@ public final class Gateway {
             }
 
             @Override
-            public CompletableFuture<? extends Reply> answer(Call<?> call) {
+            public CompletableFuture<? extends Reply> answer(Call<?> sent) {
+                Call<?> call = grant.mark(sent);
                 checkPeer(call);
                 Route route = relay == null || isPartialListing(call, grant) ? null : relay.routeOf(call);
                 if (relay == null || route == null) {
@@ -150,7 +152,8 @@ public final class Gateway {
     }
 
     /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
-    CompletableFuture<? extends Reply> submit(Call<?> call, Grant grant, boolean direct) {
+    CompletableFuture<? extends Reply> submit(Call<?> sent, Grant grant, boolean direct) {
+        Call<?> call = grant.mark(sent);
         if (call instanceof Call.ScanTable scan) {
             return checked(call, grant, () -> BlockingCall.run(grant, sender -> scans.apply(sender, scan)));
         }

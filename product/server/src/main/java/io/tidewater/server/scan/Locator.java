@@ -57,7 +57,7 @@ final class Locator {
                     name.pin(),
                     List.of(),
                     List.of(),
-                    version.sequenceOf(request.since()));
+                    version.sequenceOf(request));
         }
         while (true) {
             Sources sources = sourcesOf(sender.await(plan(sender, name, request.baseOnly())));
@@ -89,12 +89,7 @@ final class Locator {
             if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
                 TableDefinition then = now.upTo(schemaId);
                 return new Sources(
-                        then,
-                        version.base(),
-                        parts.group(2),
-                        List.of(),
-                        List.of(),
-                        version.sequenceOf(request.since()));
+                        then, version.base(), parts.group(2), List.of(), List.of(), version.sequenceOf(request));
             }
         }
         throw new TidewaterException(

@@ -107,6 +107,19 @@ public final class ScanApi {
         }
     }
 
+    /** How many rows of the request's table pass the filter. It blocks. */
+    public long count(Exchange exchange, String where) {
+        var name = new Name(exchange.parameters().table(), null);
+        exchange.grant().require(Role.READ, name.table().namespace());
+        ScanRequest request = ScanRequest.all().withWhere(where).withCount(true);
+        try (var lease = node.memory().lease(exchange::await)) {
+            return new TableScan(exchange, request, locator.locate(exchange, name, request, lease), node, lease)
+                    .count();
+        } catch (TidewaterException e) {
+            throw locator.explain(exchange, name, e);
+        }
+    }
+
     private Answer scan(Exchange exchange) throws IOException {
         Name name = nameIn(exchange);
         exchange.grant().require(Role.READ, name.table().namespace());

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
@@ -14,6 +15,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.lake.history.Replacements;
 import io.tidewater.lake.iceberg.IcebergSchemas;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
@@ -45,10 +47,19 @@ public final class PinnedVersions {
      * @param current the table's version now, which alone knows the positions that have been undone
      */
     public record Version(
-            TableDefinition definition, BaseTable base, byte[] metadataJson, Position position, BaseTable current) {
-        /** The sequence above which this version's rows are new to a reader at that position. */
-        public long sequenceOf(@Nullable String since) {
-            return since == null ? 0 : current.sequenceOf(definition, since, position);
+            TableDefinition definition,
+            BaseTable base,
+            byte[] metadataJson,
+            Position position,
+            Map<String, String> properties,
+            BaseTable current) {
+        /** The sequence above which this version's rows are new to this reader. One at 0 has no row that could have been replaced. */
+        public long sequenceOf(ScanRequest request) {
+            long since = request.since() == null ? 0 : current.sequenceOf(definition, request.since(), position);
+            if (since > 0 && !request.includeReplacements()) {
+                Replacements.in(properties).requireNoneAfter(since, definition.name());
+            }
+            return since;
         }
     }
 
@@ -112,6 +123,7 @@ public final class PinnedVersions {
                 base,
                 json,
                 Metadata.positionIn(metadata.properties()).orElseGet(() -> base.position(now)),
+                metadata.properties(),
                 current.base());
         if (!key.startsWith(folders) && !isInHistory(sender, version, current.base())) {
             throw unknown(table);

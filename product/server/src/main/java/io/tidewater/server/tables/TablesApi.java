@@ -46,6 +46,7 @@ public final class TablesApi {
             @Nullable String widenColumn,
             @Nullable String renameColumn,
             @Nullable String dropColumn,
+            @Nullable Boolean allowReplace,
             @Nullable String type,
             @Nullable String to,
             boolean dryRun) {
@@ -57,6 +58,9 @@ public final class TablesApi {
             }
             if (dropColumn != null) {
                 changes.add(new DefinitionChange.DropColumn(dropColumn));
+            }
+            if (allowReplace != null) {
+                changes.add(new DefinitionChange.AllowReplace(allowReplace));
             }
             return changes;
         }

@@ -17,6 +17,7 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -33,7 +34,11 @@ public final class TransactionsApi {
 
     record Staged(String part) {}
 
-    record PartsToCommit(String handle, @Nullable String cursor, List<String> parts) {}
+    record PartsToCommit(
+            String handle,
+            @Nullable String cursor,
+            List<String> parts,
+            @Nullable String replace) {}
 
     private final ClientLogic client;
     private final Executor bulk;
@@ -70,13 +75,22 @@ public final class TransactionsApi {
     }
 
     private Answer commit(Exchange exchange) {
-        Parameters given = exchange.parameters().only("handle", "cursor");
+        Parameters given = exchange.parameters().only("handle", "cursor", "replace");
         var writer = WriterHandle.parse(given.text("handle")
                 .orElseThrow(() -> new TidewaterException(
                         ErrorCode.BAD_REQUEST,
                         "a commit needs the query parameter handle, as opening the transaction gave it")));
         var handle = CommitHandle.parse(writer.right());
         byte[] rows = exchange.takeBody();
+        Optional<String> replace = given.text("replace");
+        if (replace.isPresent()) {
+            TableDefinition table = client.describe(exchange);
+            TransactionWriter holder = client.transactions(exchange)
+                    .resume(table.upTo(writer.schemaIdIn(table)), given.path("name"), handle);
+            Part part = decoding(exchange, () -> holder.stageRepeatably(ClientLogic.formatOf(exchange), rows));
+            exchange.await(holder.commit(given.text("cursor").orElse(null), List.of(part), replace.get()));
+            return committed(handle, writer);
+        }
         Call.Append commit = Transactions.smallCommit(
                 given.table(),
                 given.path("name"),
@@ -95,9 +109,10 @@ public final class TransactionsApi {
         var writer = WriterHandle.parse(body.handle());
         var handle = CommitHandle.parse(writer.right());
         List<Part> parts = body.parts().stream().map(Part::parse).toList();
+        TableDefinition table = client.describe(exchange);
         exchange.await(client.transactions(exchange)
-                .resume(client.describe(exchange), given.path("name"), handle)
-                .commit(body.cursor(), parts));
+                .resume(table.upTo(writer.schemaIdIn(table)), given.path("name"), handle)
+                .commit(body.cursor(), parts, body.replace()));
         return committed(handle, writer);
     }
 

@@ -45,6 +45,11 @@ final class Archive implements PackCache {
         return FileList.decode(staged.listKey(), bytesOf(staged.listKey()));
     }
 
+    /** Those that it has removed too. */
+    long[] idsIn(Metadata version) {
+        return version.withRemoved(idsIn(version.files()));
+    }
+
     long[] idsIn(List<String> dataFiles) {
         return dataFiles.stream()
                 .flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))))

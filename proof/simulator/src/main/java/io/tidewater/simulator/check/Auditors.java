@@ -83,6 +83,7 @@ public final class Auditors {
         List<TableDefinition> after = history.tables();
         Set<String> left = after.stream().map(TableDefinition::id).collect(Collectors.toSet());
 
+        ledger.losses().accepted();
         plan.tables().forEach(ledger.losses()::touch);
         for (TableDefinition table : before) {
             if (!left.contains(table.id())) {
@@ -136,7 +137,7 @@ public final class Auditors {
 
     /** The ids of the rows in a receipt's version, even if it has expired since. */
     public long[] idsIn(Receipt receipt) {
-        return archive.idsIn(archive.version(versionKeyOf(receipt)).files());
+        return archive.idsIn(archive.version(versionKeyOf(receipt)));
     }
 
     /** A client has been given these marks, in answer to something that it asked at the step {@code began}. */

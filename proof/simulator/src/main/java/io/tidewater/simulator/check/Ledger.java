@@ -7,6 +7,7 @@ import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
+import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,13 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What every client has sent and been told. Each set of rows that anyone sees is held against it. It knows nothing of
- * how the server works, and orders events by the world's step count.
+ * how the server works, and orders events by the world's step count. Removed rows count as held: {@link Removals} judges those.
  */
 public final class Ledger {
     private final World world;
     private final Losses losses;
     private final Commits commits;
     private final Positions positions;
+    private final Removals removals;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
@@ -40,6 +42,15 @@ public final class Ledger {
         this.losses = new Losses(world);
         this.commits = new Commits(world, this);
         this.positions = new Positions(world, losses);
+        this.removals = new Removals(world, this);
+    }
+
+    public Removals removals() {
+        return removals;
+    }
+
+    Batch batchOf(long rowId) {
+        return batches.get((int) (rowId / MOST_ROWS));
     }
 
     Positions positions() {
@@ -92,13 +103,14 @@ public final class Ledger {
     }
 
     /** The rows that the store would give a node that started now. */
-    void stored(Tablet home, long[] ids) {
+    void stored(Tablet home, long[] ids, Metadata version) {
         String tableId = home.definition().id();
         BitSet held = batchesIn(tableId, ids, "the store");
         requireNoneLost(held, "the store");
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
         commits.check(home, tableId, held, NEVER, "the store");
+        removals.stored(home.definition(), version.removedIds(), held);
     }
 
     /**
@@ -167,6 +179,11 @@ public final class Ledger {
         BitSet held = batchesIn(tableId, ids, "a restored table");
         require(Promise.RestoresAreExact, tableId, held, batch -> batch.acknowledgedAt < began, "a restored table");
         return held;
+    }
+
+    /** The id that the next row to be sent will have. */
+    public long nextRowId() {
+        return (long) batches.size() * MOST_ROWS;
     }
 
     /** The id of the table that this row was sent to. */

@@ -12,8 +12,18 @@ public final class Losses {
     private final Map<String, Long> lastStepById = new HashMap<>();
     private final Map<TableName, Integer> stoppings = new HashMap<>();
 
+    private long lastStep = -1;
+
     Losses(World world) {
         this.world = world;
+    }
+
+    void accepted() {
+        lastStep = world.steps();
+    }
+
+    public boolean anySince(long step) {
+        return lastStep >= step;
     }
 
     void touch(TableName table) {

@@ -98,17 +98,12 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
 
     private void readSinceEarlier(Receipt receipt, long arrivedAtStep) {
         Metadata version = archive.version(Auditors.versionKeyOf(receipt));
-        boolean isNew = ledger.positions().given(receipt, arrivedAtStep, () -> archive.idsIn(version.files()));
+        boolean isNew = ledger.positions().given(receipt, arrivedAtStep, () -> archive.idsIn(version));
         Tablet home = isNew ? history.tablet(receipt.table(), 0) : null;
         if (home != null) {
             Metadata now = archive.version(home.home().base().metadataKey());
             ledger.positions()
-                    .check(
-                            home,
-                            now,
-                            archive.idsIn(now.files()),
-                            home.definition().id(),
-                            Long.MAX_VALUE);
+                    .check(home, now, archive.idsIn(now), home.definition().id(), Long.MAX_VALUE);
         }
     }
 

@@ -88,6 +88,7 @@ public final class RestoreAuditor {
         var files = new ArrayList<>(
                 Metadata.decode(bytesOf(home.home().base().metadataKey())).files());
         var rows = new ArrayList<Long>();
+        Metadata.decode(bytesOf(home.home().base().metadataKey())).removedIds().forEach(rows::add);
         for (StagedBatch staged : home.staged().batches()) {
             long found = FileList.decode(staged.listKey(), bytesOf(staged.listKey())).stream()
                     .mapToLong(file -> ToyLake.idsIn(bytesOf(file.key())).length)
@@ -150,7 +151,7 @@ public final class RestoreAuditor {
         long[] ids = version.files().stream()
                 .flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))))
                 .toArray();
-        ledger.positions().check(home, version, ids, oldId, began);
+        ledger.positions().check(home, version, version.withRemoved(ids), oldId, began);
     }
 
     /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */

@@ -128,7 +128,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
         if (home == null || home.isDropped()) {
             keysInUse.remove(name);
         } else {
-            ledger.stored(home, idsIn(name));
+            ledger.stored(home, idsIn(name), archive.version(home.home().base().metadataKey()));
         }
     }
 
@@ -167,7 +167,8 @@ final class StoreAuditor implements SimulatedStore.Observer {
             throw Promise.AcknowledgedRowsAppearOnce.broken(name + " needs " + key + ", which is not in the store");
         });
         keysInUse.put(name, keys);
-        return LongStream.concat(ids, Arrays.stream(archive.idsIn(files))).toArray();
+        return version.withRemoved(
+                LongStream.concat(ids, Arrays.stream(archive.idsIn(files))).toArray());
     }
 
     private static void checkAddedOnce(Metadata version, Tablet home) {

@@ -16,6 +16,7 @@ import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import io.tidewater.client.stream.Streams;
+import io.tidewater.client.table.Deletes;
 import io.tidewater.client.table.Tables;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.table.ScanFailures;
@@ -24,6 +25,7 @@ import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.check.Batch;
+import io.tidewater.simulator.check.Removals;
 import io.tidewater.simulator.check.Session;
 import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.lake.Rows;
@@ -39,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A process that uses the real client library, and has everything that it is told checked against the promises. */
@@ -135,6 +138,24 @@ public final class Client {
         });
     }
 
+    /** Deletes the rows whose ids lie between these two, and gives their number. */
+    public CompletableFuture<Long> delete(TableName table, long least, long most) {
+        return beginDelete(table, least, most).thenCompose(Supplier::get);
+    }
+
+    /** Its first step alone, which gives the second. */
+    public CompletableFuture<Supplier<CompletableFuture<Long>>> beginDelete(TableName table, long least, long most) {
+        Removals.Asked asked = auditors.ledger().removals().ask(table, id -> least <= id && id <= most, null);
+        var deletes = new Deletes(router, host);
+        return deletes.begin(table, "id between " + least + " and " + most).thenApply(begun -> {
+            asked.begun();
+            return () -> deletes.finish(begun, _ -> {}).thenApply(done -> {
+                asked.finished(begun.tableId(), done.rows());
+                return done.rows();
+            });
+        });
+    }
+
     public CompletableFuture<Writer> open(TableName table, String stream) {
         // The library keeps a stream's token to itself, and the ledger needs it to put writers in order.
         List<StreamState> opened = new ArrayList<>();
@@ -204,14 +225,15 @@ public final class Client {
     public CompletableFuture<Integer> scan(TableName table, boolean baseOnly) {
         long began = world.steps();
         return ScanPlan.fetch(router, table, baseOnly)
-                .thenCompose(plan -> read(plan).thenApply(ids -> {
+                .thenCompose(plan -> read(plan).thenApply(read -> {
+                    long[] ids = read.version.withRemoved(read.ids);
                     String tableId = plan.table().definition().id();
                     if (baseOnly) {
                         auditors.ledger().scannedBase(tableId, began, ids);
                     } else {
                         auditors.ledger().scanned(tableId, began, ids);
                     }
-                    return ids.length;
+                    return read.ids.length;
                 }))
                 .exceptionallyCompose(thrown -> ScanFailures.explain(
                                 thrown,
@@ -222,24 +244,26 @@ public final class Client {
 
     /** The ids of a table's rows, for a caller that does its own checking. */
     public CompletableFuture<long[]> idsIn(TableName table) {
-        return ScanPlan.fetch(router, table, false).thenCompose(this::read);
+        return ScanPlan.fetch(router, table, false).thenCompose(this::read).thenApply(Read::ids);
     }
 
-    private CompletableFuture<long[]> read(ScanPlan plan) {
+    private record Read(Metadata version, long[] ids) {}
+
+    private CompletableFuture<Read> read(ScanPlan plan) {
         var reader = new GenerationReader(store, new Disk(world), new ToyBlocks(), host);
         List<CompletableFuture<long[]>> parts = new ArrayList<>();
-        parts.add(store.get(plan.table().base().metadataKey())
-                .thenCompose(version -> ToyLake.read(
-                        store,
-                        Stream.concat(
-                                        Metadata.decode(version).files().stream(),
-                                        plan.merged().stream().map(DataFile::key))
-                                .toList())));
+        CompletableFuture<Metadata> base =
+                store.get(plan.table().base().metadataKey()).thenApply(Metadata::decode);
+        parts.add(base.thenCompose(version -> ToyLake.read(
+                store,
+                Stream.concat(version.files().stream(), plan.merged().stream().map(DataFile::key))
+                        .toList())));
         plan.generations()
                 .forEach(generation -> parts.add(
                         reader.read(plan.table().definition(), generation).thenApply(Rows::idsOf)));
         return Futures.all(parts)
-                .thenApply(all -> all.stream().flatMapToLong(Arrays::stream).toArray());
+                .thenApply(all -> new Read(
+                        base.join(), all.stream().flatMapToLong(Arrays::stream).toArray()));
     }
 
     /** An open stream. */

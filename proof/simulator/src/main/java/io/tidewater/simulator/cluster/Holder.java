@@ -16,6 +16,7 @@ import io.tidewater.simulator.check.Session;
 import io.tidewater.simulator.lake.Rows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A client's open transaction, whose every outcome is checked against the promises. */
 public final class Holder {
@@ -76,7 +77,20 @@ public final class Holder {
 
     /** Those of its rows that are not in the parts must have been appended. */
     public CompletableFuture<Long> commit(Batch commit, List<Part> parts) {
-        return writer.commit(commit.cursor(), parts).whenComplete((_, failure) -> {
+        return commit(commit, parts, null);
+    }
+
+    /** Commits new rows, at least one, in place of those whose ids are at least this. That must not be above their own. */
+    public CompletableFuture<Long> replace(int rows, long least) {
+        Batch commit = prepare(rows);
+        return append(commit, 0, rows).thenCompose(_ -> {
+            auditors.ledger().removals().ask(table.name(), id -> id >= least, commit);
+            return commit(commit, List.of(), "id >= " + least);
+        });
+    }
+
+    private CompletableFuture<Long> commit(Batch commit, List<Part> parts, @Nullable String replace) {
+        return writer.commit(commit.cursor(), parts, replace).whenComplete((_, failure) -> {
             if (failure == null) {
                 auditors.ledger().acknowledged(commit);
             } else if (TidewaterException.from(failure).code() == ErrorCode.TRANSACTION_FENCED) {

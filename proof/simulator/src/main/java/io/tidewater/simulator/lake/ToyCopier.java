@@ -52,7 +52,9 @@ public final class ToyCopier implements BaseCopier {
                                                     .toList(),
                                             old.added(),
                                             old.sequence(),
-                                            kept.stream().map(old.stamps()::get).toList())
+                                            kept.stream().map(old.stamps()::get).toList(),
+                                            old.removed(),
+                                            List.of())
                                     .encode()))
                     .thenApply(
                             _ -> new BaseTable(key, null, base.snapshotId(), base.wantsMaintenance(), base.timeline()));

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.lake;
 
+import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
@@ -10,15 +11,19 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.simulator.world.Cost;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -38,6 +43,8 @@ public final class ToyLake implements Lake {
     private static final String OUTDATED = "outdated-";
     private static final int FILES_WORTH_REWRITING = 4;
     private static final int ROWS_PER_MERGED_FILE = 12;
+    private static final int FILES_SIFTED_IN_A_ROUND = 2;
+    private static final Duration PURGE_DELAY = Duration.ofSeconds(5);
 
     private final ObjectStore store;
     private final Executor threads;
@@ -61,7 +68,7 @@ public final class ToyLake implements Lake {
         return ids;
     }
 
-    private static byte[] dataFileOf(long[] ids) {
+    static byte[] dataFileOf(long[] ids) {
         ByteBuffer bytes = ByteBuffer.allocate(ids.length * Long.BYTES);
         bytes.asLongBuffer().put(ids);
         return bytes.array();
@@ -110,7 +117,8 @@ public final class ToyLake implements Lake {
     public CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis) {
         return CompletableFuture.supplyAsync(
                 () -> version(
-                        new Metadata(table.id(), table.schemaId(), List.of(), List.of(), 0, List.of()),
+                        new Metadata(
+                                table.id(), table.schemaId(), List.of(), List.of(), 0, List.of(), List.of(), List.of()),
                         Timeline.FIRST,
                         keyPrefix,
                         List.of()),
@@ -123,51 +131,133 @@ public final class ToyLake implements Lake {
         CompletableFuture<List<List<DataFile>>> batches = change instanceof TableChange.Commit commit
                 ? Futures.all(commit.batches().stream().map(Supplier::get).toList())
                 : Futures.completed(List.of());
-        return load(parent).thenCombine(batches, (before, staged) -> {
-            int schemaId = table.schemaId();
-            boolean outdated = isOutdated(parent.metadataKey());
-            var files = new ArrayList<>(before.files());
-            var added = new ArrayList<>(before.added());
-            var stamps = new ArrayList<>(before.stamps());
-            var obsolete = new ArrayList<String>();
-            long sequence = before.sequence() + 1;
-            Consumer<DataFile> add = file -> {
-                files.add(file.key());
-                stamps.add(Metadata.Stamped.of(Stamps.of(sequence, file.rows())));
-            };
-            switch (change) {
-                case TableChange.Append(var merges) -> {
-                    for (Merge merge : merges) {
-                        merge.files().forEach(add);
-                        added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
+        return siftingOf(parent, change, keyPrefix, sink)
+                .thenCompose(sifting -> load(parent).thenCombine(batches, (before, staged) -> {
+                    int schemaId = table.schemaId();
+                    boolean outdated = isOutdated(parent.metadataKey());
+                    var files = new ArrayList<>(before.files());
+                    var added = new ArrayList<>(before.added());
+                    var stamps = new ArrayList<>(before.stamps());
+                    var obsolete = new ArrayList<String>();
+                    long sequence = before.sequence() + 1;
+                    Consumer<DataFile> add = file -> {
+                        files.add(file.key());
+                        stamps.add(Metadata.Stamped.of(Stamps.of(sequence, file.rows())));
+                    };
+                    var removed = new ArrayList<>(before.removed());
+                    var history = new ArrayList<>(before.history());
+                    sifting.pieces().forEach((key, pieces) -> {
+                        stamps.remove(files.indexOf(key));
+                        files.remove(key);
+                        obsolete.add(key);
+                        for (ToySifting.Piece piece : pieces) {
+                            if (piece.dropped()) {
+                                history.add(piece.file().key());
+                                removed.add(new Metadata.Removed(
+                                        idsIn(piece.file().bytes()), Metadata.Stamped.of(piece.stamps())));
+                            } else {
+                                files.add(piece.file().key());
+                                stamps.add(Metadata.Stamped.of(piece.stamps()));
+                            }
+                        }
+                    });
+                    long purgeAt =
+                            Objects.requireNonNullElse(parent.purgeAtMillis(), nowMillis + PURGE_DELAY.toMillis());
+                    switch (change) {
+                        case TableChange.Remove _ -> {}
+                        case TableChange.Append(var merges) -> {
+                            for (Merge merge : merges) {
+                                merge.files().forEach(add);
+                                added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
+                            }
+                        }
+                        case TableChange.Commit _ -> staged.forEach(batch -> batch.forEach(add));
+                        case TableChange.Alter alter -> {
+                            schemaId = alter.to().schemaId();
+                            outdated |= alter.newSchema() != null && !files.isEmpty();
+                        }
+                        case TableChange.Replace(var rewrite) -> {
+                            var compaction = (Compaction) rewrite;
+                            var joined = new ArrayList<Stamps>();
+                            for (String replaced : compaction.replaced) {
+                                joined.add(
+                                        stamps.remove(files.indexOf(replaced)).decode());
+                                files.remove(replaced);
+                            }
+                            stamps.add(Metadata.Stamped.of(Stamps.concat(joined)));
+                            files.add(compaction.compacted.key());
+                            obsolete.addAll(compaction.replaced);
+                            if (purgeAt <= nowMillis) {
+                                obsolete.addAll(history);
+                                history.clear();
+                            }
+                            outdated &= compaction.schemaId < schemaId;
+                        }
                     }
-                }
-                case TableChange.Commit _ -> staged.forEach(batch -> batch.forEach(add));
-                case TableChange.Alter alter -> {
-                    schemaId = alter.to().schemaId();
-                    outdated |= alter.newSchema() != null && !files.isEmpty();
-                }
-                case TableChange.Replace(var rewrite) -> {
-                    var compaction = (Compaction) rewrite;
-                    var joined = new ArrayList<Stamps>();
-                    for (String replaced : compaction.replaced) {
-                        joined.add(stamps.remove(files.indexOf(replaced)).decode());
-                        files.remove(replaced);
-                    }
-                    stamps.add(Metadata.Stamped.of(Stamps.concat(joined)));
-                    files.add(compaction.compacted.key());
-                    obsolete.addAll(compaction.replaced);
-                    outdated &= compaction.schemaId < schemaId;
-                }
-            }
-            obsolete.add(parent.metadataKey());
-            boolean appends = !(change instanceof TableChange.Alter || change instanceof TableChange.Replace);
-            return version(
-                    new Metadata(table.id(), schemaId, files, added, sequence, stamps),
-                    appends ? parent.timeline().at(sequence) : parent.timeline(),
-                    outdated ? keyPrefix + OUTDATED : keyPrefix,
-                    obsolete);
-        });
+                    obsolete.add(parent.metadataKey());
+                    boolean appends = change instanceof TableChange.Append || change instanceof TableChange.Commit;
+                    Version made = version(
+                            new Metadata(table.id(), schemaId, files, added, sequence, stamps, removed, history),
+                            appends ? parent.timeline().at(sequence) : parent.timeline(),
+                            outdated ? keyPrefix + OUTDATED : keyPrefix,
+                            obsolete);
+                    long removedRows = removed.stream()
+                            .skip(before.removed().size())
+                            .mapToLong(file -> file.ids().length)
+                            .sum();
+                    return new Version(
+                            made.base().purgedAt(history.isEmpty() ? null : purgeAt),
+                            made.uploads(),
+                            obsolete,
+                            removedRows);
+                }));
+    }
+
+    private CompletableFuture<ToySifting> siftingOf(BaseTable parent, TableChange change, String keyPrefix, Sink sink) {
+        if (change instanceof TableChange.Commit commit && commit.replaces() != null) {
+            return sift(parent, commit.replaces().removal(), true, Integer.MAX_VALUE, keyPrefix)
+                    .thenCompose(sifting -> sink.store(sifting.uploads()).thenApply(_ -> sifting));
+        }
+        return Futures.completed(
+                change instanceof TableChange.Remove remove
+                        ? (ToySifting) remove.sifted()
+                        : new ToySifting(Map.of(), false));
+    }
+
+    @Override
+    public CompletableFuture<Sifted> sift(
+            TableDefinition table,
+            BaseTable base,
+            Removal removal,
+            boolean drops,
+            String keyPrefix,
+            long nowMillis,
+            Sink sink) {
+        return sink.giveWay()
+                .thenCompose(_ -> sift(base, removal, drops, FILES_SIFTED_IN_A_ROUND, keyPrefix))
+                .thenApply(sifting -> sifting);
+    }
+
+    private CompletableFuture<ToySifting> sift(
+            BaseTable base, Removal removal, boolean drops, int mostFiles, String keyPrefix) {
+        return load(base)
+                .thenCompose(version -> Futures.all(
+                                version.files().stream().map(store::get).toList())
+                        .thenApplyAsync(
+                                contents -> ToySifting.of(version, contents, removal, drops, mostFiles, keyPrefix),
+                                threads));
+    }
+
+    @Override
+    public CompletableFuture<Long> countOutside(TableDefinition table, List<DataFile> files, Filter filter) {
+        return read(store, files.stream().map(DataFile::key).toList())
+                .thenApply(ids ->
+                        (long) ids.length - ToySifting.passing(ids, filter).cardinality());
+    }
+
+    @Override
+    public Duration purgeDelay() {
+        return PURGE_DELAY;
     }
 
     @Override
@@ -226,10 +316,13 @@ public final class ToyLake implements Lake {
 
     private static Version version(Metadata metadata, Timeline timeline, String keyPrefix, List<String> obsolete) {
         String key = keyPrefix + "version" + METADATA_SUFFIX;
-        Long snapshotId =
-                metadata.added().isEmpty() && metadata.files().isEmpty() ? null : Long.valueOf(key.hashCode());
+        Long snapshotId = metadata.added().isEmpty()
+                        && metadata.files().isEmpty()
+                        && metadata.removed().isEmpty()
+                ? null
+                : Long.valueOf(key.hashCode());
         var base = new BaseTable(key, null, snapshotId, metadata.files().size() >= FILES_WORTH_REWRITING, timeline);
-        return new Version(base, List.of(new Upload(key, metadata.encode())), obsolete);
+        return new Version(base, List.of(new Upload(key, metadata.encode())), obsolete, 0);
     }
 
     private static List<String> followedBy(List<String> keys, String last) {

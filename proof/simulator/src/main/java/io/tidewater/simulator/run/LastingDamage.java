@@ -35,6 +35,8 @@ final class LastingDamage {
     private final Workload workload;
     private final Set<TableName> harmed = new HashSet<>();
 
+    private int brokenBucket = -1;
+
     LastingDamage(Cluster cluster, Workload workload) {
         this.cluster = cluster;
         this.world = cluster.world();
@@ -49,7 +51,8 @@ final class LastingDamage {
         if (dice.chance(0.5)) {
             breakTable(dice.pick(workload.tables()));
         } else {
-            breakBucket(dice.between(0, SimulatedStore.STRIPES - 1));
+            brokenBucket = dice.between(0, SimulatedStore.STRIPES - 1);
+            breakBucket(brokenBucket);
         }
         workload.resume();
         world.runFor(dice.millis(5_000, 40_000));
@@ -60,7 +63,7 @@ final class LastingDamage {
                 Promise.TheRestFinishes,
                 Ending.PATIENCE,
                 "unfinished beside " + harmed,
-                () -> workload.unfinished(table -> !harmed.contains(table)));
+                () -> workload.unfinished(table -> !harmed.contains(table) && !hasFilesToStoreThere(table)));
         if (!workload.unfinished().isEmpty()
                 && harmed.size() < workload.tables().size()) {
             world.coverage().count("others finished beside stuck calls");
@@ -121,6 +124,17 @@ final class LastingDamage {
             Machine victim = dice.pick(others);
             world.after(dice.millis(100, 20_000), dice.chance(0.5) ? victim::pause : () -> restart(victim));
         }
+    }
+
+    /** A node holds back most requests to a silent bucket, so the store may never see those of a table that waits for it. */
+    private boolean hasFilesToStoreThere(TableName table) {
+        Tablet home = cluster.auditors().history().tablet(table, 0);
+        return home != null
+                && bucketOf(home.home().base().metadataKey()) == brokenBucket
+                && IntStream.range(0, MOST_TABLETS)
+                        .mapToObj(index -> cluster.auditors().history().tablet(table, index))
+                        .anyMatch(
+                                tablet -> tablet != null && tablet.generations().hasSealed());
     }
 
     private Stream<String> keysNeededBy(Manifest shard) {

@@ -32,6 +32,8 @@ final class Workload {
         OPEN(6),
         OPEN_TRANSACTION(4),
         COMMIT(10),
+        REPLACE(2),
+        DELETE(3),
         CHECKPOINT(10),
         SEAL(3),
         FINISH_SAVED_TICKET(3),
@@ -169,7 +171,15 @@ final class Workload {
             case APPEND -> append(client, table);
             case OPEN -> open(client, table);
             case OPEN_TRANSACTION -> openTransaction(client, table);
-            case COMMIT -> commit(client, table);
+            case COMMIT, REPLACE -> commit(action, client, table);
+            case DELETE -> {
+                long least = recentRowId();
+                track(
+                        action,
+                        client,
+                        table,
+                        client.delete(table, least, dice.chance(0.5) ? Long.MAX_VALUE : least + dice.between(0, 500)));
+            }
             case CHECKPOINT -> track(action, client, table, client.checkpoint(table));
             case SEAL -> track(action, client, table, client.seal(table), tickets::add);
             case FINISH_SAVED_TICKET -> {
@@ -241,13 +251,33 @@ final class Workload {
         }
     }
 
-    private void commit(Client otherwiseOpener, TableName otherwiseTable) {
+    /** It often lies inside a batch. */
+    private long recentRowId() {
+        return cluster.auditors().ledger().nextRowId()
+                - (long) dice.between(1, 20) * Batch.MOST_ROWS
+                + dice.between(0, 3);
+    }
+
+    private void commit(Action kind, Client otherwiseOpener, TableName otherwiseTable) {
         if (holders.isEmpty()) {
             openTransaction(otherwiseOpener, otherwiseTable);
             return;
         }
         Idle idle = dice.chance(0.5) ? holders.getLast() : dice.pick(holders);
         holders.remove(idle);
+        if (kind == Action.REPLACE) {
+            track(
+                    Action.COMMIT,
+                    idle.client,
+                    idle.holder.table(),
+                    idle.openedAt,
+                    idle.holder.replace(dice.between(1, 12), recentRowId()),
+                    _ -> {
+                        world.coverage().count("rows were replaced");
+                        rest(idle);
+                    });
+            return;
+        }
         CompletableFuture<Long> committed =
                 dice.chance(0.25) ? commitParts(idle) : idle.holder.commit(dice.pick(List.of(0, 1, 3, 5, 12, 40)));
         track(Action.COMMIT, idle.client, idle.holder.table(), idle.openedAt, committed, _ -> rest(idle));
@@ -323,7 +353,9 @@ final class Workload {
         boolean undone = losses.touchedSince(table, named);
         return switch (code) {
             // What it names may have been given up: a ticket's seal, a stream or a schema.
-            case BAD_TICKET, NO_SUCH_STREAM, BAD_REQUEST -> undone;
+            case NO_SUCH_STREAM, BAD_REQUEST -> undone;
+            // An accepted loss ends every delete, as it ends every timeline.
+            case BAD_TICKET -> undone || (action == Action.DELETE && losses.anySince(named));
             // It read one tablet before the loss and another after, and saw that they do not fit.
             case INTERNAL -> undone && action == Action.SCAN;
             case NO_SUCH_TABLE -> {

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Staged.class, name = "staged"),
     @JsonSubTypes.Type(value = LogRecord.Unstaged.class, name = "unstaged"),
     @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
+    @JsonSubTypes.Type(value = LogRecord.MakeCut.class, name = "make-cut"),
+    @JsonSubTypes.Type(value = LogRecord.Placed.class, name = "placed"),
     @JsonSubTypes.Type(value = LogRecord.Merged.class, name = "merged"),
     @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
     @JsonSubTypes.Type(value = LogRecord.Retired.class, name = "retired"),
@@ -196,6 +198,12 @@ public sealed interface LogRecord {
 
     record Seal(TabletRef tablet) implements OfTablet {}
 
+    /** Seals, and remembers the place under a delete's id. */
+    record MakeCut(TabletRef tablet, String id) implements OfTablet {}
+
+    /** At the home: the tablet with this index has made that cut after this generation. */
+    record Placed(TabletRef tablet, String id, int index, long generation) implements OfTablet {}
+
     /** Commits a merge whose files are stored. */
     record Merged(TabletRef tablet, SavedMerge merge, long upload) implements OfTablet {
         public Merged(TabletRef tablet, Merge merge, long upload) {
@@ -221,7 +229,8 @@ public sealed interface LogRecord {
             List<String> obsolete,
             List<Long> uploads,
             @Nullable StagedCommit commit,
-            @Nullable SavedRules rules)
+            @Nullable SavedRules rules,
+            @Nullable Removed removed)
             implements OfTablet {
         public Published(
                 TabletRef tablet,
@@ -231,7 +240,7 @@ public sealed interface LogRecord {
                 @Nullable Schema schema,
                 List<String> obsolete,
                 List<Long> uploads) {
-            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads, null, null);
+            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads, null, null, null);
         }
     }
 
@@ -264,6 +273,9 @@ public sealed interface LogRecord {
 
     /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
     record Ration(@Nullable Long bytes) implements LogRecord {}
+
+    /** So many rows were removed, for the delete that made this cut if there is one. */
+    record Removed(@Nullable String cut, long rows) {}
 
     /** Generations {@code from} to {@code to} of one tablet. */
     record Span(int tablet, long from, long to) {

@@ -13,7 +13,8 @@ public record SavedBase(
         boolean wantsMaintenance,
         long sequence,
         long branch,
-        List<EndedTimeline> ended) {
+        List<EndedTimeline> ended,
+        @Nullable Long purgeAtMillis) {
     /** A {@link Timeline.Span} as it is stored. */
     public record EndedTimeline(long id, long offset, long through) {}
 
@@ -28,7 +29,8 @@ public record SavedBase(
                 timeline.branch(),
                 timeline.ended().stream()
                         .map(span -> new EndedTimeline(span.id(), span.offset(), span.through()))
-                        .toList());
+                        .toList(),
+                base.purgeAtMillis());
     }
 
     public BaseTable restore() {
@@ -36,6 +38,11 @@ public record SavedBase(
                 .map(span -> new Timeline.Span(span.id, span.offset, span.through))
                 .toList();
         return new BaseTable(
-                metadataKey, manifestListKey, snapshotId, wantsMaintenance, new Timeline(sequence, branch, spans));
+                metadataKey,
+                manifestListKey,
+                snapshotId,
+                wantsMaintenance,
+                new Timeline(sequence, branch, spans),
+                purgeAtMillis);
     }
 }

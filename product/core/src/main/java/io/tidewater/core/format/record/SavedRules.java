@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link TableRules} as they are stored. A table that has never had any stores none. */
-public record SavedRules(int revision, List<SavedPartitioning> partitionings) {
+public record SavedRules(int revision, List<SavedPartitioning> partitionings, boolean writersMayReplace) {
     public record SavedPartitionTerm(int fieldId, String transform) {}
 
     public record SavedPartitioning(int schemaId, List<SavedPartitionTerm> terms) {
@@ -35,7 +35,8 @@ public record SavedRules(int revision, List<SavedPartitioning> partitionings) {
                         rules.revision(),
                         rules.partitionings().stream()
                                 .map(SavedPartitioning::of)
-                                .toList());
+                                .toList(),
+                        rules.writersMayReplace());
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -45,6 +46,7 @@ public record SavedRules(int revision, List<SavedPartitioning> partitionings) {
                         saved.revision,
                         saved.partitionings.stream()
                                 .map(SavedPartitioning::restore)
-                                .toList());
+                                .toList(),
+                        saved.writersMayReplace);
     }
 }

@@ -34,6 +34,7 @@ public record SavedTablet(
         List<SavedMerge> merges,
         List<SavedGeneration> generations,
         long openGeneration,
+        List<SavedCut> cuts,
         @Nullable Long ticketBase,
         @Nullable Long lastWriteMillis) {
     /**
@@ -68,6 +69,7 @@ public record SavedTablet(
                 merges,
                 generations.stream().map(SavedGeneration::withoutRows).toList(),
                 openGeneration,
+                cuts,
                 ticketBase,
                 lastWriteMillis);
     }

@@ -8,6 +8,7 @@ import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,21 +35,22 @@ public record SavedTransaction(
      * Tells a repeat of a commit from another one with its number.
      *
      * @param schemaId that of the rows in the commit's record, or {@link #OF_PARTS} if it has none
-     * @param hash of those rows' values, or of the parts' names
+     * @param hash of those rows' values, or of the parts' names and the filter that they replace by
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"schema_id", "hash"})
     public record CommitDigest(int schemaId, long hash) {
         private static final int OF_PARTS = -1;
 
-        public static CommitDigest of(List<Part> parts) {
+        public static CommitDigest of(List<Part> parts, @Nullable Long replaces) {
             return new CommitDigest(
                     OF_PARTS,
-                    parts.stream()
-                            .mapToLong(part -> UUID.nameUUIDFromBytes(
-                                            part.toString().getBytes(UTF_8))
-                                    .getMostSignificantBits())
-                            .sum());
+                    Objects.requireNonNullElse(replaces, 0L)
+                            + parts.stream()
+                                    .mapToLong(part -> UUID.nameUUIDFromBytes(
+                                                    part.toString().getBytes(UTF_8))
+                                            .getMostSignificantBits())
+                                    .sum());
         }
 
         public boolean differsFrom(CommitDigest other) {

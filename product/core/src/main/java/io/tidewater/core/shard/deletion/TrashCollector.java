@@ -60,6 +60,10 @@ public final class TrashCollector {
         this.highWater = new HighWaterMarks(store, () -> context.env().loop().sleep(grace));
     }
 
+    public static Duration marginOf(Duration retention) {
+        return retention.dividedBy(MARGIN_DIVISOR);
+    }
+
     public void start() {
         context.chores().repeat(context.settings().sweepInterval(), this::file);
         if (shard.startsItsRoot()) {
@@ -83,7 +87,10 @@ public final class TrashCollector {
         add(listsByKey, packs, now + context.settings().packRetention().toMillis());
         files.stream()
                 .collect(groupingBy(file -> isOwnUpload(file) ? ownReadUntil : readUntil, TreeMap::new, toList()))
-                .forEach((until, alike) -> add(listsByKey, alike, until + retention / MARGIN_DIVISOR));
+                .forEach((until, alike) -> add(
+                        listsByKey,
+                        alike,
+                        until + marginOf(context.settings().retention()).toMillis()));
         // A log that lost this position would use these objects again. With the mark it is refused instead.
         return context.resume(highWater.keep(shard.name(), position))
                 .thenCompose(_ -> lists.file(listsByKey))

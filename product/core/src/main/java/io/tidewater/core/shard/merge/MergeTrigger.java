@@ -2,7 +2,6 @@ package io.tidewater.core.shard.merge;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Agenda;
@@ -31,12 +30,12 @@ public final class MergeTrigger {
     private final Agenda agenda;
     private final TabletQueue byOldestRow = new TabletQueue();
 
-    public MergeTrigger(ShardContext context, Workers pool, Merger merger, Publisher publisher) {
+    public MergeTrigger(ShardContext context, Maintainer maintainer, Merger merger, Publisher publisher) {
         this.context = context;
         this.merger = merger;
         this.periods = Periods.ofMerges(context.settings());
         this.agenda = context.newAgenda();
-        this.maintainer = new Maintainer(context, pool, publisher);
+        this.maintainer = maintainer;
         // A table can have dozens of commits between two rounds, or under owners that last for none.
         publisher.onUpkeep(maintainer::consider);
         context.chores()
@@ -86,10 +85,12 @@ public final class MergeTrigger {
         }
         checkSize(tablet);
         maintainer.consider(tablet);
-        if (rows.hasSealed() || maintainer.hasWorkOn(tablet)) {
+        if (rows.hasSealed()) {
             return Agenda.NEXT_ROUND;
         }
-        return rows.openBytes() > 0 ? periods.endOf(tablet, now) : Agenda.WHEN_CHANGED;
+        return Math.min(
+                maintainer.nextLookAt(tablet, now),
+                rows.openBytes() > 0 ? periods.endOf(tablet, now) : Agenda.WHEN_CHANGED);
     }
 
     private void seal(Tablet tablet) {

@@ -29,10 +29,12 @@ final class Pass {
         this.publisher = publisher;
         this.tablet = tablet;
         this.generations = new ArrayList<>();
+        long last =
+                Math.min(through, tablet.cuts().lastBeside(tablet.generations().mergedThrough() + 1));
         long bytes = 0;
         for (Generation generation : tablet.generations().unmerged()) {
             bytes += generation.bytes();
-            if (generation.number() > through || (bytes > context.settings().passBytes() && !generations.isEmpty())) {
+            if (generation.number() > last || (bytes > context.settings().passBytes() && !generations.isEmpty())) {
                 break;
             }
             generations.add(generation);

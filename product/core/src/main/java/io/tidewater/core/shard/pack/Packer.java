@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Packer {
     private static final int CHECKS_PER_INTERVAL = 32;
 
-    /** A log that has no rows is not worth a snapshot until it is this long. */
+    /** A log that has no rows is not worth a snapshot until it is this long, or may still hold rows that were removed. */
     private static final int IDLE_LOG_OBJECTS = 32;
 
     private static final long SHORT_LOG_BYTES = 1 << 20;
@@ -149,7 +149,10 @@ public final class Packer {
         }
         if (hasRows
                 ? due || memory.isShort()
-                : due && (trimming != null || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
+                : due
+                        && (trimming != null
+                                || manifest.lastRemovalPosition() > snapshotPosition
+                                || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
             return pack();
         }
         dueNanos += due ? interval : 0;

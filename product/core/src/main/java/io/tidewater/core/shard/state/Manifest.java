@@ -66,6 +66,7 @@ public final class Manifest implements LogState {
     private long position;
     private long epoch;
     private long writtenAtMillis;
+    private long lastRemovalPosition;
     private @Nullable Long promisedUntilMillis;
     private long rowsAdded;
     private LogRecord.@Nullable Claim claim;
@@ -255,7 +256,13 @@ public final class Manifest implements LogState {
                         tablet.definition().tablets(),
                         tablet.generations().sealedThrough());
             }
+            case LogRecord.MakeCut cut -> tablet.cut(cut.id(), writtenAtMillis);
+            case LogRecord.Placed placed -> tablet.place(placed);
             case LogRecord.Merged merged -> {
+                if (merged.merge().to()
+                        > tablet.cuts().lastBeside(merged.merge().from())) {
+                    return outOfTurn("a merge across a cut", tablet);
+                }
                 if (!tablet.generations().merge(merged.merge().restore())) {
                     return outOfTurn("a merge", tablet);
                 }
@@ -276,6 +283,10 @@ public final class Manifest implements LogState {
                         tablet.staged().remove(batch);
                         garbage.addFile(batch.listKey());
                     }
+                }
+                if (published.base().purgeAtMillis() != null
+                        && published.added().isEmpty()) {
+                    lastRemovalPosition = position;
                 }
                 published.uploads().forEach(ledger::commit);
                 published.obsolete().forEach(garbage::addFile);
@@ -628,6 +639,11 @@ public final class Manifest implements LogState {
     @Override
     public Chain chain() {
         return chain;
+    }
+
+    /** The last position since its snapshot that may have removed rows. The log before it may still hold them. */
+    public long lastRemovalPosition() {
+        return lastRemovalPosition;
     }
 
     /** No receipt that any owner has given so far lasts longer, whatever that owner's clock and settings were. */

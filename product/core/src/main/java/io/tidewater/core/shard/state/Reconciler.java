@@ -55,6 +55,8 @@ public final class Reconciler {
             earlierGarbage.put(manifest.shard(), new Garbage(garbage.packs(), garbage.files()));
             manifest.holdings().packs().forEach(pack -> packsInUse.add(pack.key()));
             manifest.tablets().forEach(this::forgetMissingRows);
+            // Generations and stamps may now be given out again, on the other side of a cut.
+            manifest.tablets().forEach(tablet -> tablet.cuts().forgetAll());
         }
         manifests.forEach(this::matchHomes);
         manifests.stream()

@@ -9,6 +9,7 @@ import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.SavedCut;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.SavedTransaction;
@@ -29,6 +30,7 @@ public final class Tablet {
     private final Transactions transactions;
     private final StagedParts staged;
     private final Generations generations;
+    private final Cuts cuts;
     private TableDefinition definition;
     private @Nullable Home home;
     private @Nullable FormerSchemas formerSchemas;
@@ -47,6 +49,7 @@ public final class Tablet {
             List<SavedTransaction> transactions,
             List<StagedBatch> staged,
             Generations generations,
+            List<SavedCut> cuts,
             @Nullable Home home) {
         this.ref = new TabletRef(definition.name(), definition.id(), index);
         this.definition = definition;
@@ -54,6 +57,7 @@ public final class Tablet {
         this.transactions = new Transactions(definition.name(), transactions);
         this.staged = new StagedParts(staged);
         this.generations = generations;
+        this.cuts = new Cuts(home != null, cuts);
         this.home = home;
     }
 
@@ -65,6 +69,7 @@ public final class Tablet {
                 List.of(),
                 List.of(),
                 new Generations(holdings, 0, List.of(), List.of(), 1),
+                List.of(),
                 home);
     }
 
@@ -90,6 +95,7 @@ public final class Tablet {
                 saved.transactions(),
                 saved.staged(),
                 generations,
+                saved.cuts(),
                 saved.home() == null ? null : Home.restore(saved.home()));
         tablet.lastWriteMillis = Objects.requireNonNullElse(saved.lastWriteMillis(), 0L);
         if (saved.ticketBase() != null) {
@@ -122,6 +128,7 @@ public final class Tablet {
                 generations.merges().stream().map(SavedMerge::of).toList(),
                 generations.unmerged().stream().map(SavedGeneration::of).toList(),
                 generations.open(),
+                cuts.entries(),
                 numbering.equals(GenerationNumbering.FIRST) ? null : numbering.base(),
                 lastWriteMillis());
     }
@@ -177,6 +184,10 @@ public final class Tablet {
         return meter;
     }
 
+    public Cuts cuts() {
+        return cuts;
+    }
+
     public GenerationNumbering numbering() {
         return numbering;
     }
@@ -216,6 +227,18 @@ public final class Tablet {
     void shareSchemas(Schemas shared) {
         definition = definition.withSchemas(
                 definition.schemas().stream().map(shared::share).toList());
+    }
+
+    void cut(String id, long atMillis) {
+        cuts.make(id, generations, definition.tablets(), atMillis);
+        if (home != null) {
+            cuts.settle(home.published());
+        }
+    }
+
+    void place(LogRecord.Placed placed) {
+        cuts.place(placed, home().published());
+        cuts.settle(home().published());
     }
 
     void markInstalled(int schemas) {
@@ -281,6 +304,8 @@ public final class Tablet {
         int installed = definition.tablets() == 1 ? definition.schemas().size() : old.installedSchemas();
         home = new Home(record.base().restore(), List.copyOf(published), installed, false);
         generations.retire(published.getFirst());
+        cuts.follow(record);
+        cuts.settle(published);
         return true;
     }
 

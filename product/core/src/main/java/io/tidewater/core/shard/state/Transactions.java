@@ -44,7 +44,7 @@ public final class Transactions {
                     small.token(),
                     small.sequence(),
                     small.cursor(),
-                    rows == null ? CommitDigest.of(List.of()) : new CommitDigest(small.schemaId(), rows.all()));
+                    rows == null ? CommitDigest.of(List.of(), null) : new CommitDigest(small.schemaId(), rows.all()));
         }
 
         static Attempt of(StagedCommit staged) {
@@ -52,7 +52,12 @@ public final class Transactions {
             staged.batches().stream()
                     .collect(Collectors.groupingBy(StagedBatch::part))
                     .forEach((id, batches) -> parts.add(new Part(id, batches.size())));
-            return new Attempt(staged.name(), staged.token(), staged.number(), staged.cursor(), CommitDigest.of(parts));
+            return new Attempt(
+                    staged.name(),
+                    staged.token(),
+                    staged.number(),
+                    staged.cursor(),
+                    CommitDigest.of(parts, staged.replaces()));
         }
 
         long cursorHash() {

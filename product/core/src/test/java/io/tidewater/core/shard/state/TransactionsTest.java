@@ -139,7 +139,8 @@ class TransactionsTest {
                 null,
                 List.of(),
                 List.of(2L),
-                new StagedCommit("job", 1, 1, "a", List.of(batch)),
+                new StagedCommit("job", 1, 1, "a", List.of(batch), null),
+                null,
                 null));
 
         log(new LogRecord.Unstaged(HOME, batch, List.of("file")));

@@ -1,0 +1,77 @@
+package io.tidewater.lake.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
+import io.tidewater.lake.iceberg.Metadata;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The filters by which commits have replaced a table's rows. Positions never expire, so neither does this. It is part of every
+ * metadata file, so it keeps only the newest filters.
+ *
+ * @param newest oldest first, and each filter only where it was last used
+ * @param forgottenThrough the sequence number of the last replacement that is not listed
+ */
+public record Replacements(List<Entry> newest, long forgottenThrough) {
+    private static final String PROPERTY = "tidewater.replacements";
+    private static final int MOST_CHARACTERS = 2_000;
+    private static final int MOST_ENTRIES = 32;
+
+    /** One replacement, and the stamp of the rows that it added. */
+    public record Entry(long sequence, String where) {}
+
+    public static Replacements in(Map<String, String> properties) {
+        String listed = properties.get(PROPERTY);
+        return listed == null
+                ? new Replacements(List.of(), 0)
+                : Metadata.parse(PROPERTY, listed.getBytes(UTF_8), Replacements.class);
+    }
+
+    public Replacements with(long sequence, String where) {
+        String kept = where.codePointCount(0, where.length()) <= MOST_CHARACTERS
+                ? where
+                : where.substring(0, where.offsetByCodePoints(0, MOST_CHARACTERS)) + "...";
+        var entries = new ArrayList<>(newest);
+        entries.removeIf(entry -> entry.where.equals(kept));
+        entries.add(new Entry(sequence, kept));
+        long forgotten = forgottenThrough;
+        while (entries.size() > MOST_ENTRIES
+                || (entries.size() > 1
+                        && entries.stream()
+                                        .mapToInt(entry -> entry.where.length())
+                                        .sum()
+                                > MOST_CHARACTERS)) {
+            forgotten = entries.removeFirst().sequence;
+        }
+        return new Replacements(List.copyOf(entries), forgotten);
+    }
+
+    /** The properties, with these replacements in place of their own. */
+    public Map<String, String> listedIn(Map<String, String> others) {
+        var properties = new LinkedHashMap<>(others);
+        properties.put(PROPERTY, new String(Metadata.toJson(this), UTF_8));
+        return properties;
+    }
+
+    /** A follower at this sequence number may hold rows that a later commit has replaced, and would take their successors for more. */
+    public void requireNoneAfter(long since, TableName table) {
+        List<String> filters = newest.stream()
+                .filter(entry -> entry.sequence > since)
+                .map(entry -> "`" + entry.where + "`")
+                .toList();
+        if (!filters.isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.ROWS_REPLACED,
+                    "since that position, commits have replaced the rows of " + table + " where "
+                            + String.join(", and where ", filters)
+                            + (forgottenThrough > since ? ", and others whose filters are no longer kept" : "")
+                            + ". Discard what you have of those rows, and read again with include_replacements");
+        }
+    }
+}

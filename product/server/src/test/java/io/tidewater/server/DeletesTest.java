@@ -1,0 +1,148 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.table.Deletion;
+import io.tidewater.client.Tidewater;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Deletes and replacements on real nodes, from Java and over HTTP. */
+@ExtendWith(SharedCluster.Resolver.class)
+class DeletesTest {
+    private final Http node;
+
+    @AutoClose
+    private final Tidewater tidewater;
+
+    DeletesTest(SharedCluster shared) {
+        this.node = shared.first;
+        this.tidewater = Tidewater.connect(node.address());
+    }
+
+    @Test
+    void aDeleteTakesItsClientsQueuedRowsAndLeavesTheStreamAlone() {
+        node.createTable("gone.java", 3);
+        try (var writer = tidewater.stream("gone.java", "site")) {
+            writer.append(rows(0, 10), "first");
+
+            Deletion done = tidewater.delete("gone.java", "id < 4");
+            writer.append(rows(0, 1), "second");
+
+            assertThat(done.rows()).isEqualTo(4);
+        }
+        assertThat(node.count("gone.java")).isEqualTo(7);
+        assertThat(tidewater.listStreams("gone.java").getFirst().nextOffset()).isEqualTo(11);
+    }
+
+    @Test
+    void overHttpADryRunCountsAndBadInputRemovesNothing() {
+        node.createTable("gone.http");
+        node.append("gone.http", "site", 0, 10);
+        String path = "/v1/tables/gone.http/delete";
+
+        assertThat(node.post(path, Http.quoted("{'where': 'id > 6', 'dry_run': true}"))
+                        .ok()
+                        .toString())
+                .isEqualTo("{\"rows\":3}");
+        for (String bad : List.of(
+                "{}",
+                "{'where': ''}",
+                "{'where': 'di > 6'}",
+                "{'where': 'id >'}",
+                "{'where': 'id > 6', 'dryrun': true}")) {
+            assertThat(node.post(path, Http.quoted(bad)).code()).as(bad).isEqualTo("bad_request");
+        }
+        assertThat(node.post(path, Http.quoted("{'where': 'id > 6'}"))
+                        .ok()
+                        .get("rows")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(node.count("gone.http")).isEqualTo(7);
+    }
+
+    @Test
+    void anEmptyTableTakesADeleteAndAReplacement() {
+        node.createTable("gone.empty", 2);
+        assertThat(tidewater.delete("gone.empty", "id = 1").rows()).isZero();
+        try (var out = tidewater.transaction("gone.empty", "job")) {
+            out.commit("none", List.of(), "id = 1");
+            out.append(rows(1, 2));
+            out.commit("one", List.of(), "id = 1");
+        }
+        assertThat(node.count("gone.empty")).isEqualTo(1);
+    }
+
+    @Test
+    void aFollowerIsToldOfAReplacementAndNotOfADelete() {
+        node.createTable("gone.followed", 2);
+        node.append("gone.followed", "site", 0, 10);
+        ScanRequest since = ScanRequest.all()
+                .withSince(tidewater.checkpoint("gone.followed").position());
+        node.append("gone.followed", "other", 10, 20);
+        tidewater.delete("gone.followed", "id in (1, 11)");
+        Receipt before = tidewater.checkpoint("gone.followed");
+
+        try (var out = tidewater.transaction("gone.followed", "job")) {
+            out.append(rows(0, 2));
+            out.commit(null, List.of(), "id < 5");
+        }
+
+        Receipt after = tidewater.checkpoint("gone.followed");
+        assertThat(tidewater.count(before, since)).isEqualTo(9);
+        assertThatThrownBy(() -> tidewater.scan(after, since).readAll())
+                .hasMessageContaining("`id < 5`")
+                .extracting("code")
+                .isEqualTo(ErrorCode.ROWS_REPLACED);
+        assertThat(tidewater.count(after, since.withIncludeReplacements(true))).isEqualTo(11);
+        assertThat(tidewater.count(after, since.withSince(after.position()))).isZero();
+        assertThat(tidewater.count(after, since.withSince("start"))).isEqualTo(16);
+    }
+
+    @Test
+    void aReplacementOverHttpCanBeSentAgainAndRefusesRowsOutsideItsFilter() {
+        node.createTable("gone.again");
+        node.append("gone.again", "site", 0, 10);
+        String job = "/v1/tables/gone.again/transactions/job/";
+        String commit = job + "commit?handle="
+                + node.post(job + "open", "").ok().get("handle").asText() + "&replace=";
+
+        assertThat(node.post(commit + "id%3C5", Http.rows(3, 7)).text())
+                .contains("bad_rows", "2 of the commit's 4 rows");
+        assertThat(node.post(commit, Http.rows(0, 2)).code()).isEqualTo("bad_request");
+        assertThat(node.count("gone.again")).isEqualTo(10);
+        node.post(commit + "id%3C5", Http.rows(0, 2)).ok();
+        node.append("gone.again", "late", 0, 1);
+        node.post(commit + "id%3C5", Http.rows(0, 2)).ok();
+
+        assertThat(node.post(commit + "id%3C6", Http.rows(0, 2)).code()).isEqualTo("commit_conflict");
+        assertThat(node.count("gone.again")).isEqualTo(8);
+    }
+
+    @Test
+    void aFilterDoesNotPassToAColumnThatHasTakenItsName() {
+        tidewater.createTable("gone.renamed", "id long, other long");
+        node.append("gone.renamed", "site", Http.quoted("{'id': 1, 'other': 2}"));
+        try (var out = tidewater.transaction("gone.renamed", "job")) {
+            tidewater.renameColumn("gone.renamed", "id", "old");
+            tidewater.renameColumn("gone.renamed", "other", "id");
+
+            assertThatThrownBy(() -> out.commit(null, List.of(), "id = 2"))
+                    .extracting("code")
+                    .isEqualTo(ErrorCode.SCHEMA_CONFLICT);
+        }
+        assertThat(node.count("gone.renamed")).isEqualTo(1);
+    }
+
+    private static List<Map<String, Long>> rows(long from, long to) {
+        return LongStream.range(from, to).mapToObj(id -> Map.of("id", id)).toList();
+    }
+}

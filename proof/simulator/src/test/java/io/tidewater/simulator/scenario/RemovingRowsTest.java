@@ -1,0 +1,166 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Holder;
+import io.tidewater.simulator.lake.ToyLake;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Deletes and replacements that meet lagging tablets, takeovers, rivals and clients that go away. */
+class RemovingRowsTest {
+    @AutoClose
+    final Story story = new Story(Story.hasty(), 2);
+
+    @Test
+    void laterRowsStayThoughTheyWaitForTheSameMergeAndTheOwnerChanges() {
+        story.writeTo(0, 3);
+        story.writeTo(1, 4);
+        var files = story.hold(Story.uploading(ToyLake.DATA_SUFFIX));
+        var finish = story.await(story.client.beginDelete(ORDERS, 0, Long.MAX_VALUE));
+        story.writeTo(0, 10);
+        story.writeTo(1, 20);
+        story.await(story.client.seal(ORDERS));
+
+        story.restartOwner();
+        files.lift();
+
+        assertThat(story.await(finish.get())).isEqualTo(7);
+        assertThat(story.rows()).isEqualTo(30);
+    }
+
+    @Test
+    void aLaggingTabletHoldsUpNoOtherAndLosesOnlyItsEarlierRows() {
+        story.writeTo(1, 4);
+        var lagging = story.hold(
+                Story.uploading(ToyLake.DATA_SUFFIX).and(request -> ToyLake.idsIn(request.bytes()).length == 4));
+        var finish = story.await(story.client.beginDelete(ORDERS, 0, Long.MAX_VALUE));
+        story.writeTo(0, 10);
+        story.await(story.client.seal(ORDERS));
+        story.until(() -> story.tablet(0).home().published().getFirst() == 1);
+
+        lagging.lift();
+
+        assertThat(story.await(finish.get())).isEqualTo(4);
+        assertThat(story.tablet(0).cuts().entries().getFirst().stragglers()).hasSize(1);
+        assertThat(story.rows()).isEqualTo(10);
+    }
+
+    @Test
+    void aNewOwnerCarriesTheCutOfAClientThatHasGone() {
+        Client leaver = story.newClient();
+        var placed = story.hold(story.logging(LogRecord.Placed.class));
+        leaver.delete(ORDERS, 0, Long.MAX_VALUE);
+        story.untilHit(placed);
+        leaver.host().kill();
+        story.restartOwner();
+        placed.lift();
+
+        story.writeTo(1, 5);
+        story.checkpoint();
+
+        assertThat(story.rowsInBase()).isEqualTo(5);
+    }
+
+    @Test
+    void anAbandonedDeleteStopsAndCanBeRunAgain() {
+        story.writeTo(0, 5);
+        story.checkpoint();
+        Client leaver = story.newClient();
+        var files = story.hold(Story.uploading(ToyLake.DATA_SUFFIX));
+        leaver.delete(ORDERS, 0, Long.MAX_VALUE);
+        story.untilHit(files);
+        leaver.host().kill();
+        story.pass(15);
+        files.lift();
+        story.pass(15);
+
+        assertThat(story.rows()).isEqualTo(5);
+        assertThat(story.await(story.client.delete(ORDERS, 0, Long.MAX_VALUE))).isEqualTo(5);
+        assertThat(story.await(story.client.delete(ORDERS, 0, Long.MAX_VALUE))).isZero();
+    }
+
+    @Test
+    void theCountOutlivesAChangeOfOwner() {
+        for (int file = 0; file < 3; file++) {
+            story.writeTo(0, 2);
+            story.checkpoint();
+        }
+        CompletableFuture<Long> deleted = story.client.delete(ORDERS, 0, Long.MAX_VALUE);
+        story.until(() -> story.tablet(0).cuts().entries().stream().anyMatch(cut -> cut.rows() == 4));
+
+        story.restartOwner();
+
+        assertThat(story.await(deleted)).isEqualTo(6);
+    }
+
+    @Test
+    void anIdleTableLosesEveryCopyEvenUnderANewOwner() {
+        story.writeTo(0, 5);
+        story.await(story.client.delete(ORDERS, 0, Long.MAX_VALUE));
+        long end = story.manifest().position();
+        story.restartOwner();
+
+        story.pass(15);
+
+        assertThat(story.cluster.store().objects().entrySet())
+                .noneMatch(object -> object.getKey().endsWith(ToyLake.DATA_SUFFIX) && object.getValue().length > 0);
+        assertThat(story.cluster.auditors().garbage()).isEmpty();
+        assertThat(story.cluster.auditors().history().startOf(story.manifest().shard()))
+                .isGreaterThanOrEqualTo(end);
+    }
+
+    @Test
+    void ofTwoRivalReplacementsOnlyOnesRowsStay() {
+        story.writeTo(0, 3);
+        story.writeTo(1, 4);
+        Holder one = open("one");
+        Holder other = open("other");
+
+        story.await(Futures.allOf(one.replace(10, 0), other.replace(20, 0)));
+
+        assertThat(story.rows()).isIn(10, 20);
+    }
+
+    @Test
+    void aReplacementWhoseReplyIsLostIsNotMadeAgain() {
+        Client job = story.newClient();
+        CompletableFuture<Long> committed =
+                story.await(Holder.open(story.cluster, job, ORDERS, "job")).replace(2, 0);
+        story.until(() -> story.tablet(0).transactions().named("job").commits() == 1);
+        job.host().pause();
+        story.restartOwner();
+        story.writeTo(1, 4);
+        assertThat(committed).isNotDone();
+
+        job.host().wake();
+
+        assertThat(story.await(committed)).isEqualTo(1);
+        assertThat(story.rows()).isEqualTo(6);
+    }
+
+    @Test
+    void aReplacementThatIsFencedMidwayRemovesNothing() {
+        story.writeTo(0, 5);
+        story.checkpoint();
+        var version = story.hold(Story.uploading(ToyLake.METADATA_SUFFIX));
+        CompletableFuture<Long> committed = open("job").replace(1, 2);
+        story.untilHit(version);
+
+        open("job");
+        version.lift();
+
+        assertThatThrownBy(() -> story.await(committed)).hasMessageContaining("opened by another holder");
+        assertThat(story.rows()).isEqualTo(5);
+    }
+
+    private Holder open(String name) {
+        return story.await(Holder.open(story.cluster, story.newClient(), ORDERS, name));
+    }
+}
