@@ -28,6 +28,8 @@ class Batch(NamedTuple):
     format: str = "arrow"
     # Without one, it cannot be joined with others.
     schema: pa.Schema | None = None
+    # Without one, it is in the schema that its stream was opened in.
+    schema_id: int | None = None
 
 
 def encode(rows: pa.Table, *, divisible: bool) -> Iterator[Batch]:

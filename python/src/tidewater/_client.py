@@ -14,7 +14,7 @@ from . import _schema
 from ._checkpoint import Checkpoints, Progress, Ticket
 from ._delete import Deletion, check_filter, delete_rows
 from ._errors import ErrorCode, TidewaterError
-from ._fitting import ArrowStream, Fitter, OnRejected, Rows, schema_of
+from ._fitting import ArrowStream, OnRejected, Rows, schema_of
 from ._http import parse_url
 from ._namespaces import Namespace, Namespaces, for_each
 from ._outbox import Outbox
@@ -127,6 +127,10 @@ class Client:
         """Drops a column or a field with its values, for good. `dry_run` only gives the table as it would be."""
         return self._run(lambda r: Tables(r).change(table, {"kind": "drop_column", "column": column}, dry_run))
 
+    def gain_columns(self, table: str, on: bool = True) -> Table:
+        """Lets writers add the columns that their rows bring, or stops that."""
+        return self._run(lambda r: Tables(r).change(table, {"kind": "gain_columns", "on": on}))
+
     def drop_table(self, table: str) -> None:
         self._run(lambda router: Tables(router).drop(table))
 
@@ -177,7 +181,7 @@ class Client:
             raise ValueError("buffer_bytes must be positive")
         session = self._session()
         pipeline = session.run(lambda: session.open_stream(table, name, epoch))
-        fitter = Fitter(pipeline.table.schema, lambda call: session.start(lambda: pipeline.convert(call)), on_rejected)
+        fitter = fitter_for(session, pipeline.table, on_rejected)
         return Stream(Outbox(pipeline, session, buffer_bytes), fitter)
 
     def list_streams(self, table: str) -> list[StreamState]:

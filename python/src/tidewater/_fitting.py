@@ -23,6 +23,7 @@ from . import _frames, _objects, _schema, _tagged
 from ._batches import PART_BYTES, check_size, divide, stream_of
 from ._errors import ErrorCode, TidewaterError
 from ._iterables import Cells
+from ._native import Encoder
 from ._protocol import Message
 
 _CONVERSIONS_AT_ONCE = 4
@@ -83,14 +84,42 @@ def _type_of_series(series: Any) -> pa.DataType:
     return pa.string() if has_no_fields else arrow
 
 
-class Fitter:
-    """Fits rows to one schema. Thread-safe."""
+class Writer(Protocol):
+    """Whose rows are fitted. `fitter` is that of its newest schema, and `gains` whether its table gains columns."""
 
-    def __init__(self, schema: pa.Schema, convert: Convert, on_rejected: OnRejected | None) -> None:
+    fitter: "Fitter"
+    gains: bool
+
+    def bring(self, columns: Message) -> "Fitter": ...
+
+    def gains_now(self) -> bool: ...
+
+
+class Fitter:
+    """Fits rows to one schema. `later_id` is that schema's id, unless the writer was opened in it. Thread-safe."""
+
+    def __init__(
+        self,
+        schema: pa.Schema,
+        convert: Convert,
+        on_rejected: OnRejected | None,
+        writer: Writer | None = None,
+        later_id: int | None = None,
+    ) -> None:
         self.schema = schema
+        self.later_id = later_id
+        self._writer = writer
         self._convert = convert
         self._on_rejected = on_rejected
         self._narrower: dict[frozenset[str], Fitter] = {}
+
+    @property
+    def latest(self) -> "Fitter":
+        return self if self._writer is None else self._writer.fitter
+
+    @cached_property
+    def encoder(self) -> Encoder:
+        return Encoder(self.schema)
 
     # A stream of exact dicts needs none of these, and they take 20 ms for a thousand columns.
     @cached_property
@@ -121,14 +150,14 @@ class Fitter:
             return self
         if (fitter := self._narrower.get(named)) is None:
             kept = pa.schema([field for field in self.schema if field.name in named or not field.nullable])
-            fitter = Fitter(kept, self._convert, self._on_rejected)
+            fitter = Fitter(kept, self._convert, self._on_rejected, self._writer, self.later_id)
             if len(self._narrower) >= _MOST_NARROWER_FITTERS:
                 self._narrower.clear()
             self._narrower[named] = fitter
         return fitter
 
     def fit(self, rows: Any) -> pa.Table:
-        """The rows that fit, in order. They are in the table's schema, or in that with doubles for its floats."""
+        """The rows that fit, in order. They are in this schema or a later one, or in that with doubles for floats."""
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
         if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
@@ -163,7 +192,20 @@ class Fitter:
                 self._on_rejected(row_at(number), _refusal(number, rejected[number]))
         if not parts:
             return pa.Table.from_batches([], self.schema)
-        return self.joined(parts)
+        return self._united(parts)
+
+    def moved_here(self, fitted: pa.Table) -> pa.Table:
+        """Rows of any of the writer's schemas, in this one. It refuses a value under a name that is no more."""
+        if fitted.schema in (self.schema, self._with_doubles):
+            return fitted
+        gone = [name for name in set(fitted.column_names) - self._names if fitted[name].null_count == len(fitted)]
+        return Fitter(self.schema, self._convert, None).fit(fitted.drop_columns(gone))
+
+    def _united(self, tables: list[pa.Table]) -> pa.Table:
+        """Some may have brought new columns."""
+        if (latest := self.latest).later_id == self.later_id:
+            return self.joined(tables)
+        return latest.joined(list(map(latest.moved_here, tables)))
 
     def joined(self, tables: list[pa.Table]) -> pa.Table:
         if len(tables) > 1 and any(table.schema != tables[0].schema for table in tables):
@@ -216,6 +258,8 @@ class Fitter:
         if not given.num_rows:
             return []
         self._check_ranges(given.schema)
+        if self._writer is not None and self._writer.gains and pa.null() in given.schema.types:
+            given = given.select([at for at, field in enumerate(given.schema) if self._tells_a_type(field)] or [0])
         table = _frames.sliceable(given)
         if table is None:
             self._check_columns(given.column_names, [_sample_of_arrow(column) for column in given.columns])
@@ -239,6 +283,12 @@ class Fitter:
 
         converted = iter(self._converted(inexact(), rejected))
         return [next(converted) if part is None else part for part in parts]
+
+    def _tells_a_type(self, field: pa.Field) -> bool:
+        return field.type != pa.null() or self._has(field.name)
+
+    def _has(self, name: str) -> bool:
+        return name in self._names or any(name.strip().lower() == own.strip().lower() for own in self._names)
 
     def _check_ranges(self, given: pa.Schema) -> None:
         """The note outlives a sort, so the values that it stands for could land beside the wrong rows."""
@@ -304,7 +354,21 @@ class Fitter:
             else sample
             for name, sample in zip(names, samples, strict=True)
         ]
-        self._convert(self._conversion | {"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
+        table = pa.Table.from_arrays(samples, names)
+        # These say too little to give a new column its type, which its rows will.
+        vague = [at for at, field in enumerate(table.schema) if _is_vague(field.type) and not self._has(field.name)]
+        if vague and self._writer is not None and self._writer.gains_now():
+            table = table.select([at for at in range(len(names)) if at not in vague])
+        if table.num_columns:
+            call = {"rows": stream_of(table), "set_aside": True, "find_columns": self._writer is not None}
+            if "new_columns" in (reply := self._convert(self._conversion | call)()):
+                self._for_columns(reply["new_columns"])._check_columns(names, samples)
+
+    def _for_columns(self, columns: Message) -> "Fitter":
+        """One of a schema that has them, or else one that refuses them."""
+        assert self._writer is not None
+        later = self._writer.bring(columns)
+        return later if later.later_id != self.later_id else Fitter(self.schema, self._convert, self._on_rejected)
 
     def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
         """A table for each piece. The next pieces are prepared while a node works."""
@@ -322,16 +386,15 @@ class Fitter:
         def in_halves() -> pa.Table:
             half = len(numbers) // 2
             halves = iter([(rows[:half], numbers[:half]), (rows[half:], numbers[half:])])
-            return self.joined(self._converted(halves, rejected))
+            return self._united(self._converted(halves, rejected))
 
         tagged = isinstance(rows, list)
         encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
         if len(encoded) > 2 * PART_BYTES and len(numbers) > 1:
             return in_halves
         check_size(len(encoded), 1)
-        wait = self._convert(
-            self._conversion | {"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded}
-        )
+        fields = {"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded}
+        wait = self._convert(self._conversion | fields | {"find_columns": self._writer is not None})
 
         def finish() -> pa.Table:
             try:
@@ -340,6 +403,8 @@ class Fitter:
                 if refusal.code is ErrorCode.LIMIT_EXCEEDED and len(numbers) > 1:
                     return in_halves()
                 raise
+            if "new_columns" in reply:
+                return self._for_columns(reply["new_columns"])._start(piece, rejected)()
             for bad in reply["rejected"]:
                 if self._on_rejected is None:
                     raise _refusal(numbers[bad["row"]], bad["message"])
@@ -361,7 +426,7 @@ class Fitter:
             sources[at] = None
         for source, at in enumerate(accepted, packed.num_rows):
             sources[at] = source
-        both = self.joined([packed, converted]) if accepted else packed
+        both = self._united([packed, converted]) if accepted else packed
         return both.take(pc.drop_null(pa.array(sources, pa.int32())))
 
 
@@ -376,6 +441,10 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
         return frozenset([*rows.columns, *(name for name in rows.index.names if name is not None)])
     # What pandas notes in an Arrow table may stand for a column.
     return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
+
+
+def _is_vague(sample: pa.DataType) -> bool:
+    return sample in (pa.null(), pa.int64(), pa.decimal128(1, 0))
 
 
 def _as_type(column: pa.ChunkedArray, arrow: pa.DataType) -> pa.ChunkedArray | pa.Array:

@@ -11,7 +11,8 @@ from ._native import varints
 def can_join(first: Batch, later: Batch) -> bool:
     if first.schema is None or later.length == 0:
         return later.length == 0
-    return later.format == first.format and (later.schema is first.schema or later.schema == first.schema)
+    alike = later.format == first.format and later.schema_id == first.schema_id
+    return alike and (later.schema is first.schema or later.schema == first.schema)
 
 
 def join(batches: Sequence[Batch]) -> Batch:

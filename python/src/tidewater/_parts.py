@@ -4,6 +4,7 @@ import re
 import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from itertools import chain, islice
 from typing import Any, NamedTuple, Self
 
@@ -12,6 +13,7 @@ import pyarrow as pa
 from ._batches import Batch, divide, encode, least_bytes, stream_of
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, OnRejected
+from ._gaining import WriterColumns
 from ._protocol import Message
 from ._session import Session
 from ._tables import Table
@@ -57,8 +59,7 @@ def start(session: Session, call: Message) -> Callable[[], Message]:
 
 
 def fitter_for(session: Session, table: Table, on_rejected: OnRejected | None) -> Fitter:
-    convert = {"op": "convert_rows", "table": table.name}
-    return Fitter(table.schema, lambda fields: start(session, convert | fields), on_rejected)
+    return WriterColumns(table, partial(start, session), on_rejected).fitter
 
 
 class PartWriter:
@@ -68,7 +69,7 @@ class PartWriter:
         self.rows = 0
         self.batches = 0
         self._session = session
-        self._fitter = fitter
+        self._fitter = fitter.latest
         self._id = str(uuid.uuid4())
         self._append = table.call("append", 0) | {"token": token, "offset": 0, "schema_id": table.schema_id}
         self._held: list[Batch] = []
@@ -78,6 +79,10 @@ class PartWriter:
     def append(self, rows: Any) -> None:
         """Each piece is encoded at once, since a table may share memory with arrays that the job changes later."""
         for fitted in self._fit(rows):
+            if self._fitter is not self._fitter.latest:
+                self._send_held()
+                self._fitter = self._fitter.latest
+                fitted = self._fitter.moved_here(fitted)
             for piece in divide(fitted) if fitted.num_rows else ():
                 batch = next(encode(piece, divisible=False))
                 weight = max(len(batch.rows), least_bytes(piece))
@@ -103,6 +108,8 @@ class PartWriter:
         rows = self._held.pop().rows if self._held else b""
         self._weight = 0
         fields = {"purpose": purpose, "stream": name, "sequence": sequence, "cursor": cursor}
+        if self._fitter.later_id is not None:
+            fields["schema_id"] = self._fitter.later_id
         return self._append | fields | {"format": "arrow", "rows": rows}
 
     def _send_held(self) -> None:

@@ -104,9 +104,6 @@ class Pipeline:
             reply = await router.call(call | {"replaces": reply["stream"]["token"]})
         return cls(router, table, tablet, reply["stream"])
 
-    async def convert(self, fields: Message) -> Message:
-        return await self._router.call({"op": "convert_rows", "table": self.table.name} | fields)
-
     def submit(self, batch: Batch, cursor: str | None, on_outcome: Callable[[int | TidewaterError], None]) -> None:
         if self._failure is not None:
             on_outcome(self._failure)
@@ -117,6 +114,8 @@ class Pipeline:
             cursor = earlier[-1].call["cursor"]
         call = self._append | {"offset": self._next_offset, "sequence": next(self._sequence), "cursor": cursor}
         call["format"], call["rows"] = batch.format, batch.rows
+        if batch.schema_id is not None:
+            call["schema_id"] = batch.schema_id
         self._next_offset += batch.length
         self._unsent.append(_Slot(call, batch, self._next_offset, on_outcome))
         self._unsent_bytes += len(batch.rows)

@@ -17,6 +17,7 @@ _RESULT_OF = {
     "describe_table": "table",
     "alter_table": "table",
     "change_table": "table",
+    "bring_columns": "table",
     "drop_table": "done",
     "list_tables": "tables",
     "open_stream": "opened",

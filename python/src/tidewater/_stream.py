@@ -3,7 +3,6 @@
 import os
 import sys
 from concurrent.futures import Future
-from functools import cached_property
 from types import TracebackType
 from typing import Self
 
@@ -13,7 +12,6 @@ from . import _exits
 from ._batches import encode
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, Rows
-from ._native import Encoder
 from ._outbox import Outbox
 from ._small_frames import as_dicts
 
@@ -40,14 +38,10 @@ class Stream:
         self._process = os.getpid()
         self._in_block = False
 
-    @cached_property
-    def _encoder(self) -> Encoder:
-        return Encoder(self.schema)
-
     @property
     def schema(self) -> pa.Schema:
-        """The schema when the stream was opened. It stays valid for this writer however the table changes."""
-        return self._fitter.schema
+        """The schema when the stream was opened, or last brought columns."""
+        return self._fitter.latest.schema
 
     @property
     def cursor(self) -> str | None:
@@ -86,16 +80,18 @@ class Stream:
         check_cursor(cursor)
         self._outbox.check_open()
         dicts = rows if isinstance(rows, list | tuple) else as_dicts(rows)
-        if dicts is not None and (few := self._encoder.encode(dicts)) is not None:
-            return self._outbox.put(few, cursor)
-        return self._put(self._fitter.narrowed_to(rows).fit(rows), cursor)
+        fitter = self._fitter.latest
+        if dicts is not None and (few := fitter.encoder.encode(dicts)) is not None:
+            return self._outbox.put(few if fitter.later_id is None else few._replace(schema_id=fitter.later_id), cursor)
+        fitted, latest = fitter.narrowed_to(rows).fit(rows), fitter.latest
+        return self._put(fitted if latest is fitter else latest.moved_here(fitted), latest.later_id, cursor)
 
-    def _put(self, rows: pa.Table, cursor: str | None) -> Future[int]:
+    def _put(self, rows: pa.Table, schema_id: int | None, cursor: str | None) -> Future[int]:
         in_parts = False
         try:
             for batch in encode(rows, divisible=cursor is None):
                 in_parts = batch.length < rows.num_rows
-                acknowledged = self._outbox.put(batch, cursor)
+                acknowledged = self._outbox.put(batch._replace(schema_id=schema_id), cursor)
         except BaseException:
             if in_parts:
                 why = f"an append to {self._outbox.name} was interrupted, and only its first rows may be stored"

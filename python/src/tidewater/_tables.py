@@ -26,12 +26,14 @@ class Table:
     schema_id: int
     tablets: int
     partition_by: list[str]
+    gains_columns: bool = False
 
     @classmethod
     def from_definition(cls, table: Message) -> Self:
         schemas = table["schemas"]
         schema = _schema.to_arrow(schemas[-1])
-        return cls(table["name"], table["id"], schema, len(schemas) - 1, table["tablets"], table["partition_by"])
+        rules = table.get("rules", {})
+        return cls(table["name"], table["id"], schema, len(schemas) - 1, table["tablets"], table["partition_by"], gains_columns=rules.get("gaining", {}).get("on", False),)
 
     def call(self, op: str, tablet: int) -> Message:
         return {"op": op, "table": self.name, "table_id": self.id, "tablet": tablet}

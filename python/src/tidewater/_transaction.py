@@ -78,8 +78,8 @@ class Transaction:
 
     @property
     def schema(self) -> pa.Schema:
-        """The schema when the transaction was opened. It stays valid for this one however the table changes."""
-        return self._table.schema
+        """The schema when the transaction was opened, or last brought columns."""
+        return self._fitter.latest.schema
 
     @property
     def cursor(self) -> str | None:

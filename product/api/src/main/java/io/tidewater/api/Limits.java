@@ -20,7 +20,13 @@ public final class Limits {
     /** Fields in a schema, nested ones included. Each costs a merge a Parquet column writer. */
     public static final int MAX_COLUMNS = 10_000;
 
-    /** Lists, maps and structs inside one another. Every reader walks types recursively. */
+    /** The fields to which writers may take a table that gains their columns. */
+public static final int MAX_GAINED_COLUMNS = 1_000;
+
+/** The schemas to which they may take it. Each is kept whole, so with the last limit that is 16 MB at most. */
+public static final int MAX_GAINED_SCHEMAS = 200;
+
+/** Lists, maps and structs inside one another. Every reader walks types recursively. */
     public static final int MAX_NESTING = 32;
 
     /** Characters in a column's name, which every data file and metadata file repeats. */

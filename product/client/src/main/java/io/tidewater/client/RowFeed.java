@@ -1,5 +1,8 @@
 package io.tidewater.client;
 
+import io.tidewater.client.stream.NamedRows;
+import java.util.Optional;
+import java.util.function.Supplier;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
@@ -14,7 +17,7 @@ import java.util.function.Function;
  *
  * @param abandon ends the writer, once an append has failed after some of its rows were taken
  */
-record RowFeed(Schema schema, Function<RowBatch, CompletableFuture<Void>> writer, Runnable abandon, Waiter waiter) {
+record RowFeed(Supplier<Schema> schema, Function<Schema, CompletableFuture<Schema>> bring, Function<RowBatch, CompletableFuture<Void>> writer, Runnable abandon, Waiter waiter) {
     void append(RowBatch batch) {
         CompletableFuture<Void> room = writer.apply(batch);
         try {
@@ -27,23 +30,22 @@ record RowFeed(Schema schema, Function<RowBatch, CompletableFuture<Void>> writer
 
     /** Holds one batch of the rows at a time, so there may be any number of them. */
     void append(Iterable<? extends Map<String, ?>> rows) {
-        RowBatchBuilder builder = RowBatch.builder(schema);
+        var named = new NamedRows(rows, schema.get(), columns -> waiter.await(bring.apply(columns)));
         long index = 0;
         boolean inPart = false;
         try {
             for (Map<String, ?> row : rows) {
-                try {
-                    builder.addRow(row);
-                } catch (BadRowException bad) {
-                    throw bad.atRow(index);
-                }
+                Optional<BadRowException> bad = named.add(row);
+if (bad.isPresent()) {
+throw bad.get().atRow(index);
+}
                 index++;
-                if (builder.sizeBytes() >= PartWriter.BATCH_BYTES / 8 * 7) {
-                    append(builder.build());
+                if (named.builder().sizeBytes() >= PartWriter.BATCH_BYTES / 8 * 7) {
+                    append(named.builder().build());
                     inPart = true;
                 }
             }
-            append(builder.build());
+            append(named.builder().build());
             inPart = false;
         } finally {
             if (inPart) {

@@ -15,7 +15,7 @@ public final class StagedPart implements AutoCloseable {
     StagedPart(PartWriter writer, Waiter waiter) {
         this.writer = writer;
         this.waiter = waiter;
-        this.feed = new RowFeed(writer.schema(), writer::append, writer::abandon, waiter);
+        this.feed = new RowFeed(writer::schema, writer::bringColumns, writer::append, writer::abandon, waiter);
     }
 
     public Schema schema() {

@@ -1,5 +1,9 @@
 package io.tidewater.formats;
 
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.wire.RowFormat;
+import java.util.Optional;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.wire.Call;
@@ -29,7 +33,24 @@ public final class RowConverter {
     public static Reply.Converted convert(Call.ConvertRows call) {
         int limit = (int)
                 Math.min(Limits.MAX_DECOMPRESSED_BYTES, LEAST_ALLOWANCE_BYTES + (long) GROWTH * call.rows().length);
-        List<Reply.Converted.Rejected> rejected = new ArrayList<>();
+        try {
+Reply.Converted converted = fit(call, limit);
+return converted.rejected().isEmpty() ? converted : newColumns(call, limit).orElse(converted);
+} catch (BadRowException inEveryRow) {
+return newColumns(call, limit).orElseThrow(() -> inEveryRow);
+}
+}
+
+private static Optional<Reply.Converted> newColumns(Call.ConvertRows call, int limit) {
+if (!call.findColumns()) {
+return Optional.empty();
+}
+Optional<Schema> found = call.tagged() ? TaggedRows.newColumns(call.rows(), call.schema(), limit) : RowFormats.newColumns(RowFormat.ARROW, call.rows(), call.schema());
+return found.map(columns -> new Reply.Converted(List.of(), new byte[0], columns));
+}
+
+private static Reply.Converted fit(Call.ConvertRows call, int limit) {
+List<Reply.Converted.Rejected> rejected = new ArrayList<>();
         Budget messages = new Budget(limit);
         Rejections rejections = bad -> {
             String message = String.valueOf(bad.atRow(-1).getMessage());
@@ -40,7 +61,7 @@ public final class RowConverter {
         RowBatch fitted = call.tagged()
                 ? TaggedRows.decode(call.rows(), call.schema(), limit, rejections)
                 : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, rejections);
-        return new Reply.Converted(rejected, toArrow(call.unrounded() ? fitted.unrounded() : fitted));
+        return new Reply.Converted(rejected, toArrow(call.unrounded() ? fitted.unrounded() : fitted), null);
     }
 
     private static byte[] toArrow(RowBatch batch) {

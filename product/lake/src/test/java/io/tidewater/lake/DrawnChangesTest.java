@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -86,7 +87,25 @@ class DrawnChangesTest {
         assertThat(table.rows()).isEqualTo(before).isEqualTo(table.stock().rows());
     }
 
-    @ParameterizedTest
+    @Test
+void aHundredColumnsThatAreGainedInADayRewriteOldRowsFourTimes() {
+table.append(Rows.edges(table.schema(), 50, new Random(1)));
+table.change(new DefinitionChange.GainColumns(true));
+
+for (int column = 0; column < 100; column++) {
+TableDefinition next = table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT));
+table.redefine(next.revised(next.rules().withGaining(next.rules().gaining().after(next.schemaId(), table.nowMillis))));
+table.maintain();
+table.advance(Duration.ofMinutes(14));
+}
+
+assertThat(table.rewrittenRows).isEqualTo(4 * 50);
+table.change(new DefinitionChange.GainColumns(false));
+table.maintain();
+assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
+}
+
+@ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {

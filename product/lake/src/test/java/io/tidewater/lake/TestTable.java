@@ -172,7 +172,7 @@ final class TestTable {
         redefine(change.applyTo(definition, definition.schemaId()));
     }
 
-    private void redefine(TableDefinition next) {
+    void redefine(TableDefinition next) {
         publish(Futures.await(begin(new TableChange.Alter(definition, next))));
         definition = next;
     }

@@ -496,6 +496,7 @@ components:
         - $ref: '#/components/schemas/DescribeTableCall'
         - $ref: '#/components/schemas/AlterTableCall'
         - $ref: '#/components/schemas/ChangeTableCall'
+        - $ref: '#/components/schemas/BringColumnsCall'
         - $ref: '#/components/schemas/DropTableCall'
         - $ref: '#/components/schemas/ListTablesCall'
         - $ref: '#/components/schemas/OpenStreamCall'
@@ -564,7 +565,18 @@ components:
             - {required: [kind, column, to], properties: {kind: {const: rename_column}, column: {type: string}, to: {type: string}}}
             - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
+            - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
+    BringColumnsCall:
+      type: object
+      description: A table that has opted in gains these columns. The reply's last schema is the one to write in.
+      required: [op, table, table_id, schema_id, columns]
+      properties:
+        op: {const: bring_columns}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        schema_id: {type: integer, format: int32, description: The writer's.}
+        columns: {$ref: '#/components/schemas/Schema'}
     DropTableCall:
       type: object
       required: [op, table, table_id]
@@ -728,6 +740,7 @@ components:
       required: [op, table, schema, rows]
       properties:
         op: {const: convert_rows}
+        find_columns: {type: boolean, description: If the rows have columns that the schema lacks then the reply has only those.}
         table: {$ref: '#/components/schemas/TableName'}
         schema: {$ref: '#/components/schemas/Schema'}
         tagged: {type: boolean}
@@ -956,6 +969,7 @@ components:
       required: [result, rejected, rows]
       properties:
         result: {const: converted}
+        new_columns: {$ref: '#/components/schemas/Schema'}
         rejected:
           type: array
           items: {type: object, properties: {row: {type: integer, format: int64}, message: {type: string}}}
@@ -1079,6 +1093,7 @@ components:
             revision: {type: integer, format: int32, description: How often the rules have changed.}
             writers_may_replace: {type: boolean}
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
+            gaining: {type: object, properties: {'on': {type: boolean}}, description: Whether it gains the columns that writers bring.}
     BaseTable:
       type: object
       required: [metadata_key, timeline]
@@ -1279,6 +1294,7 @@ components:
         rename_column: {type: string}
         drop_column: {type: string}
         allow_replace: {type: boolean}
+        gain_columns: {type: boolean}
         type: {type: string}
         to: {type: string}
         dry_run: {type: boolean, description: Only gives the table as it would be. Not for a change with a type.}

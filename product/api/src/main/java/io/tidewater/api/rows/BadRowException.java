@@ -36,7 +36,11 @@ public final class BadRowException extends TidewaterException {
         return reason;
     }
 
-    public BadRowException atRow(long index) {
+    public boolean isOfUnknownColumn() {
+return reason.startsWith(ColumnNames.UNKNOWN);
+}
+
+public BadRowException atRow(long index) {
         return new BadRowException(index, column, reason);
     }
 

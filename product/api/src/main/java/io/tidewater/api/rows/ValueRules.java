@@ -86,7 +86,7 @@ public final class ValueRules {
         return to == Kind.STRING ? value.toString() : value;
     }
 
-    private static @Nullable Kind kindOf(Object value, Kind wanted) {
+    static @Nullable Kind kindOf(Object value, Kind wanted) {
         if (value instanceof CharSequence) {
             return Kind.STRING;
         } else if (value instanceof Number) {

@@ -194,11 +194,11 @@ public final class Values {
             found += values[i] != null || byName.containsKey(name) ? 1 : 0;
         }
         if (found < byName.size()) {
-            List<?> given = new ArrayList<>(byName.values());
-            int[] positions = new ColumnNames(fields)
-                    .positionsIn(byName.keySet().stream().map(String::valueOf).toList());
+            var names = new ColumnNames(fields);
+var given = byName.entrySet().stream().filter(entry -> entry.getValue() != null || names.has(String.valueOf(entry.getKey()))).toList();
+int[] positions = names.positionsIn(given.stream().map(entry -> String.valueOf(entry.getKey())).toList());
             for (int i = 0; i < values.length; i++) {
-                values[i] = positions[i] < 0 ? null : given.get(positions[i]);
+                values[i] = positions[i] < 0 ? null : given.get(positions[i]).getValue();
             }
         }
         return Arrays.asList(values);

@@ -223,7 +223,16 @@ public record Schema(List<Field> fields) {
         return false;
     }
 
-    /** Fails unless this is a valid schema that only adds optional fields to the previous one, or widens its types. */
+    public static boolean isColumnName(String name) {
+try {
+of(Field.optional(name, Type.STRING));
+return true;
+} catch (TidewaterException refused) {
+return false;
+}
+}
+
+/** Fails unless this is a valid schema that only adds optional fields to the previous one, or widens its types. */
     public void checkEvolvesFrom(Schema previous) {
         SchemaRules.checkEvolution("", previous.fields, fields, previous.highestId());
         validate();
@@ -243,12 +252,12 @@ public record Schema(List<Field> fields) {
         return highest;
     }
 
-    private static IntSupplier idsAfter(int last) {
+    static IntSupplier idsAfter(int last) {
         return IntStream.iterate(last + 1, id -> id + 1).iterator()::nextInt;
     }
 
     /** Siblings are numbered before their children, which is Iceberg's order. */
-    private static List<Field> numbered(List<Field> fields, IntSupplier nextId) {
+    static List<Field> numbered(List<Field> fields, IntSupplier nextId) {
         int[] ids = IntStream.generate(nextId).limit(fields.size()).toArray();
         List<Field> result = new ArrayList<>();
         for (int i = 0; i < ids.length; i++) {

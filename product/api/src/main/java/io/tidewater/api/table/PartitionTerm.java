@@ -42,7 +42,13 @@ public record PartitionTerm(int fieldId, String transform) {
         return transform.equals(IDENTITY);
     }
 
-    /** As {@link #parse} takes it. */
+    /** What Iceberg would call its partition field. */
+String fieldNameIn(Schema schema) {
+String suffix = isIdentity() ? "" : "_" + transform.replaceFirst("(ate)?\\[.*", "");
+return schema.findField(fieldId).orElseThrow().name() + suffix;
+}
+
+/** As {@link #parse} takes it. */
     public String textIn(Schema schema) {
         String column = Lexer.quoteName(schema.findField(fieldId).orElseThrow().name());
         if (isIdentity()) {

@@ -11,8 +11,8 @@ import java.util.Optional;
  * @param partitionings every one that the table has had, or none while its first holds as it was typed
  * @param writersMayReplace whether a commit may replace rows without the admin role
  */
-public record TableRules(int revision, List<Partitioning> partitionings, boolean writersMayReplace) {
-    public static final TableRules NONE = new TableRules(0, List.of(), false);
+public record TableRules(int revision, List<Partitioning> partitionings, boolean writersMayReplace, Gaining gaining) {
+    public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
@@ -24,14 +24,18 @@ public record TableRules(int revision, List<Partitioning> partitionings, boolean
     }
 
     TableRules withRevision(int other) {
-        return new TableRules(other, partitionings, writersMayReplace);
+        return new TableRules(other, partitionings, writersMayReplace, gaining);
     }
 
     TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others, writersMayReplace);
+        return new TableRules(revision, others, writersMayReplace, gaining);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
-        return new TableRules(revision, partitionings, allowed);
+        return new TableRules(revision, partitionings, allowed, gaining);
     }
+
+public TableRules withGaining(Gaining other) {
+return new TableRules(revision, partitionings, writersMayReplace, other);
+}
 }

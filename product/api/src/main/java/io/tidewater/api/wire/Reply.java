@@ -1,5 +1,6 @@
 package io.tidewater.api.wire;
 
+import io.tidewater.api.schema.Schema;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -151,7 +152,7 @@ public sealed interface Reply {
 
     /** The rows that do not fit, counted from 0, and the others as an Arrow stream. */
     @JsonTypeName("converted")
-    record Converted(List<Rejected> rejected, byte[] rows) implements Reply {
+    record Converted(List<Rejected> rejected, byte[] rows, @Nullable Schema newColumns) implements Reply {
         public record Rejected(long row, String message) {}
     }
 

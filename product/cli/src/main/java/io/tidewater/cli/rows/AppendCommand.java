@@ -91,7 +91,7 @@ public final class AppendCommand extends ClientAction {
             List<Input> inputs = Input.allOf(files, inputFlags, terminal, notes);
 
             TableDefinition definition =
-                    session.await(table, session.tables().describe(table)).definition();
+                    GainedColumns.of(table, inputs, session, notes);
             notes.ofIdleFolders(inputs, definition.schema());
 
             var run = new Run(definition, name, session, terminal, lastWord);

@@ -93,10 +93,10 @@ public final class TransactionCommand implements Group {
 
         @Override
         protected Exit run(Session session, Terminal terminal) throws IOException {
-            TableDefinition definition =
-                    session.await(table, session.tables().describe(table)).definition();
+            AtomicLoad load = loadOf(files, inputFlags, session, terminal);
+TableDefinition definition = load.prepare(table);
             PartWriter out = session.transactions().stage(definition);
-            long rows = loadOf(files, inputFlags, definition, session, terminal).send(out.schema(), out::appendEncoded);
+            long rows = load.send(out.schema(), out::appendEncoded);
             String part = session.await(out.finish()).toString();
             return report(terminal, new Staged(part, rows), part);
         }
@@ -155,9 +155,7 @@ public final class TransactionCommand implements Group {
             }
             var next = CommitHandle.parse(handle);
             List<Part> staged = parts.stream().map(Part::parse).toList();
-            TableDefinition definition =
-                    session.await(of.table, session.tables().describe(of.table)).definition();
-            if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
+if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
                 String deed = replace == null
                         ? "commit to " + of.table + ", and remove no row"
                         : "replace " + Words.counted(session.count(of.table, replace), "row") + " of " + of.table;
@@ -165,8 +163,10 @@ public final class TransactionCommand implements Group {
                     return Exit.DONE;
                 }
             }
-            TransactionWriter out = session.transactions().resume(definition, of.name, next);
-            long rows = loadOf(files, inputFlags, definition, session, terminal).send(out.schema(), out::appendEncoded);
+                        AtomicLoad load = loadOf(files, inputFlags, session, terminal);
+TableDefinition definition = load.prepare(of.table);
+TransactionWriter out = session.transactions().resume(definition, of.name, next);
+            long rows = load.send(out.schema(), out::appendEncoded);
             long number = session.await(out.commit(cursor, staged, replace));
             return report(
                     terminal,
@@ -178,11 +178,11 @@ public final class TransactionCommand implements Group {
     }
 
     private static AtomicLoad loadOf(
-            List<Path> files, InputFlags flags, TableDefinition table, Session session, Terminal terminal)
+            List<Path> files, InputFlags flags, Session session, Terminal terminal)
             throws IOException {
         var notes = new Notes(terminal);
         List<Input> inputs = Input.allOf(files, flags, terminal, notes);
-        notes.ofIdleFolders(inputs, table.schema());
+        
         return new AtomicLoad(inputs, notes, session, terminal);
     }
 

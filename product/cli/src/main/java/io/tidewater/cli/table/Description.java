@@ -17,7 +17,7 @@ record Description(
         TableName table,
         String tableId,
         int tablets,
-        List<String> partitionBy,
+        List<String> partitionBy, boolean gainsColumns,
         int schemaId,
         List<Column> columns,
         @Nullable Long snapshotId,
@@ -36,7 +36,7 @@ record Description(
                 table.name(),
                 table.id(),
                 table.tablets(),
-                table.partitionBy(),
+                table.partitionBy(), table.rules().gaining().on(),
                 table.schemaId(),
                 table.schema().fields().stream()
                         .map(field -> new Column(
@@ -60,7 +60,8 @@ record Description(
                 .row("id", tableId)
                 .row("tablets", tablets)
                 .row("partitioned by", partitionBy.isEmpty() ? "-" : String.join(", ", partitionBy))
-                .row("snapshot", snapshotId == null ? "-" : snapshotId)
+                .row("gains columns", gainsColumns ? "yes" : "no")
+.row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
         if (stats != null) {
             addTo(facts, stats);

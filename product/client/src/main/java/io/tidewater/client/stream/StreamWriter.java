@@ -1,5 +1,9 @@
 package io.tidewater.client.stream;
 
+import io.tidewater.api.wire.Call;
+import io.tidewater.protocol.routing.Caller;
+import io.tidewater.protocol.routing.Operation;
+import java.util.function.UnaryOperator;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -27,13 +31,14 @@ public final class StreamWriter {
     /** What a batch holds besides its rows, so that the buffer also bounds a flood of empty ones. */
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
-    private final TableDefinition table;
+    private final Caller caller;
     private final String name;
     private final StreamOptions options;
     private final Pipeline pipeline;
     private final OpenWriters writers;
 
-    private long nextOffset;
+    private volatile TableDefinition table;
+private long nextOffset;
     private @Nullable String cursor;
     private long bufferedBytes;
     private CompletableFuture<Long> newest;
@@ -71,8 +76,7 @@ public final class StreamWriter {
     /** Earlier writers of the stream that were in doubt. A job that asks where to resume knows what they have lost. */
     private volatile List<StreamWriter> doubtedBefore;
 
-    StreamWriter(
-            TableDefinition table,
+    StreamWriter(Caller caller, TableDefinition table,
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
@@ -81,7 +85,8 @@ public final class StreamWriter {
         this.doubtedBefore = doubtedBefore;
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
-        this.table = table;
+        this.caller = caller;
+this.table = table;
         this.name = opened.name();
         this.options = options;
         this.pipeline = pipeline;
@@ -99,7 +104,7 @@ public final class StreamWriter {
         return table;
     }
 
-    /** The schema when the stream was opened. It stays valid for this writer however the table changes. */
+    /** The schema when the stream was opened, or last brought columns. It stays valid for this writer however the table changes. */
     public Schema schema() {
         return table.schema();
     }
@@ -150,23 +155,49 @@ public final class StreamWriter {
         return enqueue(() -> EncodedBatch.of(table, schema, rows), newCursor);
     }
 
-    /** The same for rows given by column name. */
-    public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor) {
-        checkRoom();
-        RowBatchBuilder builder = RowBatch.builder(schema());
-        long index = 0;
-        for (Map<String, ?> row : rows) {
-            try {
-                builder.addRow(row);
-            } catch (BadRowException bad) {
-                options.onRejected().reject(row, bad.atRow(index));
-            }
-            index++;
-        }
-        return enqueue(builder.build(), newCursor);
-    }
+    /**
+* The same for rows given by column name. It cannot wait for a new column, so if the table gains those, it refuses a
+* batch that has one as {@code schema_conflict}: call {@link #bringColumns}, and append it again.
+*/
+public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor) {
+TableDefinition known = table;
+return append(rows, newCursor, known.schema(), columns -> {
+if (!known.history().with(columns).equals(known.schema()) && known.rules().gaining().on()) {
+throw new TidewaterException(ErrorCode.SCHEMA_CONFLICT, "the rows have new columns (" + columns + "): call bringColumns first");
+}
+return known.schema();
+});
+}
 
-    /** Moves the cursor without rows, for a job whose input was all filtered out. */
+/** The same for a caller whose {@code bring} waits for {@link #bringColumns}. */
+public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor, Schema first, UnaryOperator<Schema> bring) {
+checkRoom();
+var named = new NamedRows(rows, first, bring);
+long index = 0;
+for (Map<String, ?> row : rows) {
+Optional<BadRowException> bad = named.add(row);
+if (bad.isPresent()) {
+options.onRejected().reject(row, bad.get().atRow(index));
+}
+index++;
+}
+return enqueue(named.builder().build(), newCursor);
+}
+
+/**
+* Has the table gain these columns if it has opted in, and moves this writer to the table's schema if that has them all.
+* {@code NewColumns} finds those of some rows. Gives the schema to write in. Earlier ones stay valid.
+*/
+public CompletableFuture<Schema> bringColumns(Schema columns) {
+return Operation.run(caller, operation -> operation.call(new Call.BringColumns(table, columns)).thenApply(reply -> adopt(reply.definition())));
+}
+
+private synchronized Schema adopt(TableDefinition newer) {
+table = newer.schemaId() >= table.schemaId() ? newer : table;
+return table.schema();
+}
+
+/** Moves the cursor without rows, for a job whose input was all filtered out. */
     public CompletableFuture<Long> saveCursor(String newCursor) {
         return append(RowBatch.empty(schema()), newCursor);
     }

@@ -55,7 +55,7 @@ public final class Streams {
                 caller,
                 operation -> take(operation, open.replacing(0), 1).thenApply(opened -> {
                     var pipeline = new Pipeline(caller, scheduler, open, opened.token());
-                    return new StreamWriter(table, opened, options, pipeline, writers, inDoubt);
+                    return new StreamWriter(caller, table, opened, options, pipeline, writers, inDoubt);
                 }));
     }
 

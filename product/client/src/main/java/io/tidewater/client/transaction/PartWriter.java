@@ -1,5 +1,6 @@
 package io.tidewater.client.transaction;
 
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
@@ -34,13 +35,14 @@ public final class PartWriter {
     private record Piece(EncodedBatch rows, long weight) {}
 
     private final Caller caller;
-    private final TableDefinition table;
+    
     private final String id;
     private final long token;
     private final int batchBytes;
     private final List<EncodedBatch> held = new ArrayList<>();
     private final Deque<CompletableFuture<?>> underWay = new ArrayDeque<>();
-    private long heldWeight;
+    private volatile TableDefinition table;
+private long heldWeight;
     private int batches;
     private @Nullable String ended;
 
@@ -53,12 +55,24 @@ public final class PartWriter {
         this.batchBytes = batchBytes;
     }
 
-    /** The table's when this began. It stays valid for this writer however the table changes. */
+    /** The table's when this began, or last brought columns. It stays valid for this writer however the table changes. */
     public Schema schema() {
         return table.schema();
     }
 
-    /** Takes all of the rows, or throws and takes none. The future completes once there is room for more. */
+    /** As for a stream. */
+public CompletableFuture<Schema> bringColumns(Schema columns) {
+return Operation.run(caller, operation -> operation.call(new Call.BringColumns(table, columns)).thenApply(reply -> {
+table = reply.definition();
+return schema();
+}));
+}
+
+TableDefinition table() {
+return table;
+}
+
+/** Takes all of the rows, or throws and takes none. The future completes once there is room for more. */
     public CompletableFuture<Void> append(RowBatch rows) {
         checkOpen();
         var pieces = new ArrayList<Piece>();

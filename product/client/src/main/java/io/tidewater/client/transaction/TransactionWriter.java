@@ -45,12 +45,17 @@ public final class TransactionWriter {
     }
 
     public TableDefinition table() {
-        return table;
-    }
+        return rows.table();
+}
 
-    public Schema schema() {
-        return table.schema();
-    }
+public Schema schema() {
+return rows.schema();
+}
+
+/** As for a stream. The table keeps the columns even if nothing is committed. */
+public CompletableFuture<Schema> bringColumns(Schema columns) {
+return rows.bringColumns(columns);
+}
 
     /** The last committed cursor, or null if there is none. */
     public @Nullable String cursor() {
@@ -104,7 +109,7 @@ public final class TransactionWriter {
         unusable = "its last commit has not succeeded. Open it again, and go by its cursor";
         PartWriter own = rows;
         CommitHandle handle = next;
-        rows = transactions.newPart(table, handle.token());
+        rows = transactions.newPart(own.table(), handle.token());
         List<Part> others = parts.stream().filter(part -> part.batches() > 0).toList();
         return Operation.run(
                 transactions.caller(),

@@ -68,6 +68,7 @@ public final class Shard {
     private final Scrubber lacks;
     private final Reinstaller reinstaller;
     private final TableCalls tables;
+private final ColumnGainer gainer;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
     private final StatsCalls stats;
@@ -117,7 +118,8 @@ public final class Shard {
         var lookup = new Lookup(context, intents);
         var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
         reinstaller = new Reinstaller(context);
-        tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
+        gainer = new ColumnGainer(context, lookup, views, publisher);
+tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
@@ -242,6 +244,7 @@ public final class Shard {
                 tables.describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()));
             case Call.AlterTable call -> tables.alter(call);
             case Call.ChangeTable call -> tables.change(call);
+case Call.BringColumns call -> gainer.bring(call);
             case Call.DropTable call -> tables.drop(call);
             case Call.ListTables call -> tables.list(call);
             case Call.InstallTablet call -> tables.install(call);

@@ -93,7 +93,7 @@ final class TableCalls {
     }
 
     private CompletableFuture<Void> logCreation(TableDefinition definition) {
-        requireRoom(definition.name(), List.of());
+        requireRoom(manifest, definition.name(), List.of());
         Environment env = context.env();
         return context.uploads()
                 .withLot(
@@ -116,7 +116,7 @@ final class TableCalls {
                         .ifPresent(intents::finish));
     }
 
-    private void requireRoom(TableName table, List<Schema> schemas) {
+    static void requireRoom(Manifest manifest, TableName table, List<Schema> schemas) {
         if (!manifest.hasRoomAfter(schemas)) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -183,7 +183,7 @@ final class TableCalls {
                         : Futures.<Reply>completed(views.table(home));
             }
             if (alter.newSchema() != null) {
-                requireRoom(ref.table(), home.definition().schemas());
+                requireRoom(manifest, ref.table(), home.definition().schemas());
             }
             return publisher
                     .publish(home, alter, List.of())

@@ -86,11 +86,16 @@ public final class JsonColumns {
 
         /** Moves to the next member's name, and gives its column, or -1 at the object's end. */
         private int next(JsonParser parser, int previous) throws IOException {
-            if (!parser.nextFieldName(names[successors[previous]])) {
+            while (!parser.nextFieldName(names[successors[previous]])) {
                 if (parser.currentToken() != JsonToken.FIELD_NAME) {
                     return -1;
                 }
-                successors[previous] = known.indexOf(parser.currentName());
+                String name = parser.currentName();
+// A null loses nothing by having no column.
+if (known.has(name) || parser.nextToken() != JsonToken.VALUE_NULL) {
+successors[previous] = known.indexOf(name);
+break;
+}
             }
             return successors[previous];
         }

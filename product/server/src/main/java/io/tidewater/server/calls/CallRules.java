@@ -91,7 +91,11 @@ public final class CallRules {
                 tableId(change.tableId());
                 text("change", change.change().toString(), MAX_CHANGE_TEXT);
             }
-            case Call.ListTables list -> {
+            case Call.BringColumns bring -> {
+tableId(bring.tableId());
+schema(bring.columns());
+}
+case Call.ListTables list -> {
                 within("position", list.position(), 0, HashSpace.SIZE - 1);
                 within("limit", list.limit(), 1, MAX_PAGE);
                 text("namespace", list.namespace(), MAX_SHORT_TEXT);

@@ -2,6 +2,7 @@ package io.tidewater.server.tables;
 
 import static io.tidewater.server.http.Handler.waiting;
 
+import java.util.function.Function;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -86,7 +87,7 @@ public final class StreamsApi {
             throw new TidewaterException(
                     ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + table.name());
         }
-        var append = new Call.Append(
+        Function<TableDefinition, Call.Append> append = in -> new Call.Append(
                 table.name(),
                 table.id(),
                 HashSpace.tabletOf(stream, table.tablets()),
@@ -94,16 +95,14 @@ public final class StreamsApi {
                 Long.parseLong(handle.group(2)),
                 offset,
                 sequence.orElse(0L),
-                writer.orElseThrow().schemaIdIn(table),
+                in.schemaId(),
                 given.text("cursor").orElse(null),
                 ClientLogic.formatOf(exchange),
                 rows);
-        var sent = CompletableFuture.supplyAsync(
-                () -> exchange.tie(client.caller(exchange).call(append)), bulk);
-        return Answer.json(exchange.await(exchange.await(sent)));
-    }
+        return Answer.json(client.sendRows(exchange, writer.orElseThrow().view(table), rows, bulk, in -> client.caller(exchange).call(append.apply(in))));
+}
 
-    private Answer delete(Exchange exchange) {
+private Answer delete(Exchange exchange) {
         Parameters given = exchange.parameters().only();
         return Answer.json(exchange.await(client.streams(exchange).delete(given.table(), given.path("stream"))));
     }

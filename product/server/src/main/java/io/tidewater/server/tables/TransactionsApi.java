@@ -2,6 +2,7 @@ package io.tidewater.server.tables;
 
 import static io.tidewater.server.http.Handler.waiting;
 
+import java.util.function.Function;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -82,24 +83,23 @@ public final class TransactionsApi {
                         "a commit needs the query parameter handle, as opening the transaction gave it")));
         var handle = CommitHandle.parse(writer.right());
         byte[] rows = exchange.takeBody();
-        Optional<String> replace = given.text("replace");
-        if (replace.isPresent()) {
-            TableDefinition table = client.describe(exchange);
-            TransactionWriter holder = client.transactions(exchange)
-                    .resume(table.upTo(writer.schemaIdIn(table)), given.path("name"), handle);
-            Part part = decoding(exchange, () -> holder.stageRepeatably(ClientLogic.formatOf(exchange), rows));
-            exchange.await(holder.commit(given.text("cursor").orElse(null), List.of(part), replace.get()));
-            return committed(handle, writer);
-        }
-        Call.Append commit = Transactions.smallCommit(
+Optional<String> replace = given.text("replace");
+if (replace.isPresent()) {
+TableDefinition table = writer.view(client.describe(exchange));
+Function<TableDefinition, TransactionWriter> holder = in -> client.transactions(exchange).resume(in, given.path("name"), handle);
+Part part = client.sendRows(exchange, table, rows, bulk, in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows));
+exchange.await(holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), replace.get()));
+return committed(handle, writer);
+}
+        Function<TableDefinition, Call.Append> commit = in -> Transactions.smallCommit(
                 given.table(),
                 given.path("name"),
                 handle,
                 given.text("cursor").orElse(null),
-                writer.schemaIdIn(client.describe(exchange)),
+                in.schemaId(),
                 ClientLogic.formatOf(exchange),
                 rows);
-        decoding(exchange, () -> client.caller(exchange).call(commit));
+        client.sendRows(exchange, writer.view(client.describe(exchange)), rows, bulk, in -> client.caller(exchange).call(commit.apply(in)));
         return committed(handle, writer);
     }
 
@@ -120,19 +120,13 @@ public final class TransactionsApi {
         exchange.parameters().only();
         byte[] rows = exchange.takeBody();
         TableDefinition table = client.describe(exchange);
-        Part part = decoding(
-                exchange, () -> client.transactions(exchange).stage(table, ClientLogic.formatOf(exchange), rows));
+        Part part = client.sendRows(exchange, table, rows, bulk, in -> client.transactions(exchange).stage(in, ClientLogic.formatOf(exchange), rows));
         return Answer.json(new Staged(part.toString()));
     }
 
     private Answer delete(Exchange exchange) {
         Parameters given = exchange.parameters().only();
         return Answer.json(exchange.await(client.transactions(exchange).delete(given.table(), given.path("name"))));
-    }
-
-    /** Rows are decoded on the thread that sends them. */
-    private <T> T decoding(Exchange exchange, Supplier<CompletableFuture<T>> send) {
-        return exchange.await(exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.get()), bulk)));
     }
 
     private static Answer committed(CommitHandle handle, WriterHandle writer) {

@@ -24,12 +24,12 @@ record WriterHandle(String right, int schemaId) {
                 : new WriterHandle(text, 0);
     }
 
-    /** The schema in which its rows are read. */
-    int schemaIdIn(TableDefinition table) {
-        return table.history().lastWithNamesOf(schemaId);
-    }
+    /** With the schema in which its rows are read as the last. */
+TableDefinition view(TableDefinition table) {
+return table.upTo(table.history().lastWithNamesOf(schemaId));
+}
 
-    @Override
+@Override
     public String toString() {
         return schemaId == 0 ? right : right + ".s" + schemaId;
     }

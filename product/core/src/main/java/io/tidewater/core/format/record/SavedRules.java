@@ -1,5 +1,6 @@
 package io.tidewater.core.format.record;
 
+import io.tidewater.api.table.Gaining;
 import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.TableRules;
@@ -7,7 +8,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link TableRules} as they are stored. A table that has never had any stores none. */
-public record SavedRules(int revision, List<SavedPartitioning> partitionings, boolean writersMayReplace) {
+public record SavedRules(int revision, List<SavedPartitioning> partitionings, boolean writersMayReplace, @Nullable SavedGaining gaining) {
+public record SavedGaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
+static @Nullable SavedGaining of(Gaining now) {
+return now.equals(Gaining.NEVER) ? null : new SavedGaining(now.on(), now.firstWaiting(), now.lastWaiting(), now.pausedAtMillis(), now.pauseMillis());
+}
+
+static Gaining restore(@Nullable SavedGaining saved) {
+return saved == null ? Gaining.NEVER : new Gaining(saved.on, saved.firstWaiting, saved.lastWaiting, saved.pausedAtMillis, saved.pauseMillis);
+}
+}
+
     public record SavedPartitionTerm(int fieldId, String transform) {}
 
     public record SavedPartitioning(int schemaId, List<SavedPartitionTerm> terms) {
@@ -35,8 +46,7 @@ public record SavedRules(int revision, List<SavedPartitioning> partitionings, bo
                         rules.revision(),
                         rules.partitionings().stream()
                                 .map(SavedPartitioning::of)
-                                .toList(),
-                        rules.writersMayReplace());
+                                .toList(), rules.writersMayReplace(), SavedGaining.of(rules.gaining()));
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -46,7 +56,6 @@ public record SavedRules(int revision, List<SavedPartitioning> partitionings, bo
                         saved.revision,
                         saved.partitionings.stream()
                                 .map(SavedPartitioning::restore)
-                                .toList(),
-                        saved.writersMayReplace);
+                                .toList(), saved.writersMayReplace, SavedGaining.restore(saved.gaining));
     }
 }

@@ -1,0 +1,48 @@
+package io.tidewater.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.SchemaHistory;
+import io.tidewater.api.wire.RowFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NewColumnsTest {
+    private static final Schema TABLE = Schema.parse("id long, c struct<a int>, m map<string, struct<a int>>");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
+            {"ID": 1, "c": {"A": 1}, "m": {"any": {"a": 1}}}   |
+            {"x": null, "c": {"y": null}}                      |
+            {"x": 1} {"X": 2.5}                                | x double
+            {"x": 9007199254740993} {"x": 2.5}                 | x decimal(38,9)
+            {"x": 89014103211118510720}                        | x decimal(38,0)
+            {"x": 1} {"x": "one"} {"x": true}                  | x string
+            {"x": "2030-01-01"}                                | x string
+            {"x": []} {"x": [null, 1]}                         | x list<long>
+            {"x": [], "y": {}, "z": {"n": null}}               | x list<string>, y map<string, string>, z struct<n string>
+            {"c": {"b": true}, "m": {"any": {"b": 1}}}         | c struct<b boolean>, m map<string, struct<b long>>
+            """)
+    void theColumnsThatAreFoundTakeEveryRow(String json, @Nullable String expected) {
+        byte[] rows = json.getBytes(UTF_8);
+
+        Optional<Schema> found = RowFormats.newColumns(RowFormat.JSONL, rows, TABLE);
+
+        assertThat(found.map(Schema::toString).orElse(null)).isEqualTo(expected);
+        Schema joined = found.map(new SchemaHistory(List.of(TABLE))::with).orElse(TABLE);
+        assertThat(RowFormats.decode(RowFormat.JSONL, rows, joined).rowCount()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"\": 1}", "{\"_file\": 1}", "{\"id\": {\"x\": 1}}", "{\"c\": [{\"x\": 1}]}"})
+    void whatNoColumnCouldHoldBringsNone(String json) {
+        assertThat(RowFormats.newColumns(RowFormat.JSONL, json.getBytes(UTF_8), TABLE))
+                .isEmpty();
+    }
+}

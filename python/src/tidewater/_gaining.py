@@ -1,0 +1,40 @@
+"""Moves a writer to later schemas as its rows bring new columns."""
+
+import threading
+from collections.abc import Callable
+
+from ._fitting import Fitter, OnRejected
+from ._protocol import Message
+from ._tables import Table
+
+
+class WriterColumns:
+    """What one writer knows of its table's columns. Thread-safe."""
+
+    def __init__(
+        self, table: Table, start: Callable[[Message], Callable[[], Message]], on_rejected: OnRejected | None
+    ) -> None:
+        self._table = table
+        self._start = start
+        self._on_rejected = on_rejected
+        self._lock = threading.RLock()
+        self.gains = table.gains_columns
+        self.fitter = self._fitter_of(table, None)
+
+    def bring(self, columns: Message) -> Fitter:
+        call = self._table.call("bring_columns", 0) | {"schema_id": self._table.schema_id, "columns": columns}
+        table = Table.from_definition(self._start(call)()["definition"])
+        with self._lock:
+            self.gains = table.gains_columns
+            if table.schema_id > self._table.schema_id:
+                self.fitter, self._table = self._fitter_of(table, table.schema_id), table
+            return self.fitter
+
+    def gains_now(self) -> bool:
+        described = self._start({"op": "describe_table", "table": self._table.name})()
+        self.gains = Table.from_definition(described["definition"]).gains_columns
+        return self.gains
+
+    def _fitter_of(self, table: Table, later_id: int | None) -> Fitter:
+        convert = {"op": "convert_rows", "table": table.name}
+        return Fitter(table.schema, lambda fields: self._start(convert | fields), self._on_rejected, self, later_id)
