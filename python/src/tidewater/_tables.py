@@ -33,7 +33,15 @@ class Table:
         schemas = table["schemas"]
         schema = _schema.to_arrow(schemas[-1])
         rules = table.get("rules", {})
-        return cls(table["name"], table["id"], schema, len(schemas) - 1, table["tablets"], table["partition_by"], gains_columns=rules.get("gaining", {}).get("on", False),)
+        return cls(
+            table["name"],
+            table["id"],
+            schema,
+            len(schemas) - 1,
+            table["tablets"],
+            table["partition_by"],
+            gains_columns=rules.get("gaining", {}).get("on", False),
+        )
 
     def call(self, op: str, tablet: int) -> Message:
         return {"op": op, "table": self.name, "table_id": self.id, "tablet": tablet}

@@ -21,12 +21,12 @@ public final class Limits {
     public static final int MAX_COLUMNS = 10_000;
 
     /** The fields to which writers may take a table that gains their columns. */
-public static final int MAX_GAINED_COLUMNS = 1_000;
+    public static final int MAX_GAINED_COLUMNS = 1_000;
 
-/** The schemas to which they may take it. Each is kept whole, so with the last limit that is 16 MB at most. */
-public static final int MAX_GAINED_SCHEMAS = 200;
+    /** The schemas to which they may take it. Each is kept whole, so with the last limit that is 16 MB at most. */
+    public static final int MAX_GAINED_SCHEMAS = 200;
 
-/** Lists, maps and structs inside one another. Every reader walks types recursively. */
+    /** Lists, maps and structs inside one another. Every reader walks types recursively. */
     public static final int MAX_NESTING = 32;
 
     /** Characters in a column's name, which every data file and metadata file repeats. */

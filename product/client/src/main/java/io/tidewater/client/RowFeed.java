@@ -1,23 +1,27 @@
 package io.tidewater.client;
 
-import io.tidewater.client.stream.NamedRows;
-import java.util.Optional;
-import java.util.function.Supplier;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.client.stream.NamedRows;
 import io.tidewater.client.transaction.PartWriter;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Feeds a transaction or a part from a thread that may block.
  *
  * @param abandon ends the writer, once an append has failed after some of its rows were taken
  */
-record RowFeed(Supplier<Schema> schema, Function<Schema, CompletableFuture<Schema>> bring, Function<RowBatch, CompletableFuture<Void>> writer, Runnable abandon, Waiter waiter) {
+record RowFeed(
+        Supplier<Schema> schema,
+        Function<Schema, CompletableFuture<Schema>> bring,
+        Function<RowBatch, CompletableFuture<Void>> writer,
+        Runnable abandon,
+        Waiter waiter) {
     void append(RowBatch batch) {
         CompletableFuture<Void> room = writer.apply(batch);
         try {
@@ -36,9 +40,9 @@ record RowFeed(Supplier<Schema> schema, Function<Schema, CompletableFuture<Schem
         try {
             for (Map<String, ?> row : rows) {
                 Optional<BadRowException> bad = named.add(row);
-if (bad.isPresent()) {
-throw bad.get().atRow(index);
-}
+                if (bad.isPresent()) {
+                    throw bad.get().atRow(index);
+                }
                 index++;
                 if (named.builder().sizeBytes() >= PartWriter.BATCH_BYTES / 8 * 7) {
                     append(named.builder().build());

@@ -47,12 +47,12 @@ public final class TableWriter implements AutoCloseable {
 
     public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String cursor) {
         return whenReady().append(rows, cursor, schema(), this::bringColumns);
-}
+    }
 
-/** See {@link StreamWriter#bringColumns}. Rows that are given by name bring their own. */
-public Schema bringColumns(Schema columns) {
-return waiter.await(writer.bringColumns(columns));
-}
+    /** See {@link StreamWriter#bringColumns}. Rows that are given by name bring their own. */
+    public Schema bringColumns(Schema columns) {
+        return waiter.await(writer.bringColumns(columns));
+    }
 
     public CompletableFuture<Long> saveCursor(String cursor) {
         return whenReady().saveCursor(cursor);

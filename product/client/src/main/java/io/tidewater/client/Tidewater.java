@@ -189,11 +189,11 @@ public final class Tidewater implements AutoCloseable {
     }
 
     /** Lets writers add the columns that their rows bring, or stops that. */
-public TableDefinition gainColumns(String table, boolean on) {
-return changeTable(table, new DefinitionChange.GainColumns(on));
-}
+    public TableDefinition gainColumns(String table, boolean on) {
+        return changeTable(table, new DefinitionChange.GainColumns(on));
+    }
 
-private TableDefinition changeTable(String table, DefinitionChange change) {
+    private TableDefinition changeTable(String table, DefinitionChange change) {
         return await(async.tables().change(TableName.parse(table), change)).definition();
     }
 

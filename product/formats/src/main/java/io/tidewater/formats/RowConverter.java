@@ -1,13 +1,12 @@
 package io.tidewater.formats;
 
-import io.tidewater.api.rows.BadRowException;
-import io.tidewater.api.schema.Schema;
-import io.tidewater.api.wire.RowFormat;
-import java.util.Optional;
 import io.tidewater.api.Limits;
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
 import io.tidewater.formats.batch.Budget;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies the value rules on behalf of a client that has no copy of them. */
 public final class RowConverter {
@@ -34,23 +34,27 @@ public final class RowConverter {
         int limit = (int)
                 Math.min(Limits.MAX_DECOMPRESSED_BYTES, LEAST_ALLOWANCE_BYTES + (long) GROWTH * call.rows().length);
         try {
-Reply.Converted converted = fit(call, limit);
-return converted.rejected().isEmpty() ? converted : newColumns(call, limit).orElse(converted);
-} catch (BadRowException inEveryRow) {
-return newColumns(call, limit).orElseThrow(() -> inEveryRow);
-}
-}
+            Reply.Converted converted = fit(call, limit);
+            return converted.rejected().isEmpty()
+                    ? converted
+                    : newColumns(call, limit).orElse(converted);
+        } catch (BadRowException inEveryRow) {
+            return newColumns(call, limit).orElseThrow(() -> inEveryRow);
+        }
+    }
 
-private static Optional<Reply.Converted> newColumns(Call.ConvertRows call, int limit) {
-if (!call.findColumns()) {
-return Optional.empty();
-}
-Optional<Schema> found = call.tagged() ? TaggedRows.newColumns(call.rows(), call.schema(), limit) : RowFormats.newColumns(RowFormat.ARROW, call.rows(), call.schema());
-return found.map(columns -> new Reply.Converted(List.of(), new byte[0], columns));
-}
+    private static Optional<Reply.Converted> newColumns(Call.ConvertRows call, int limit) {
+        if (!call.findColumns()) {
+            return Optional.empty();
+        }
+        Optional<Schema> found = call.tagged()
+                ? TaggedRows.newColumns(call.rows(), call.schema(), limit)
+                : RowFormats.newColumns(RowFormat.ARROW, call.rows(), call.schema());
+        return found.map(columns -> new Reply.Converted(List.of(), new byte[0], columns));
+    }
 
-private static Reply.Converted fit(Call.ConvertRows call, int limit) {
-List<Reply.Converted.Rejected> rejected = new ArrayList<>();
+    private static Reply.Converted fit(Call.ConvertRows call, int limit) {
+        List<Reply.Converted.Rejected> rejected = new ArrayList<>();
         Budget messages = new Budget(limit);
         Rejections rejections = bad -> {
             String message = String.valueOf(bad.atRow(-1).getMessage());

@@ -1,20 +1,20 @@
 package io.tidewater.formats;
 
+import io.tidewater.api.Limits;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.batch.UnnamedIndex;
+import io.tidewater.formats.json.JsonLinesReader;
 import io.tidewater.formats.json.JsonNewColumns;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Optional;
-import io.tidewater.api.Limits;
-import io.tidewater.api.rows.BatchCodec;
-import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Schema;
-import io.tidewater.api.wire.RowFormat;
-import io.tidewater.formats.arrow.ArrowReader;
-import io.tidewater.formats.json.JsonLinesReader;
 
 /** Reads the rows of an append. */
 public final class RowFormats {
@@ -46,18 +46,20 @@ public final class RowFormats {
         };
     }
 
-/** The columns that JSON Lines or Arrow rows have and the schema lacks. Malformed rows have none. */
-public static Optional<Schema> newColumns(RowFormat format, byte[] rows, Schema schema) {
-var columns = new NewColumns(schema);
-try {
-if (format == RowFormat.JSONL) {
-JsonNewColumns.find(new ByteArrayInputStream(rows), schema, Limits.MAX_BATCH_BYTES, columns);
-} else {
-columns.declare(new Type.Struct(ArrowReader.schemaOf(rows).fields().stream().filter(field -> !UnnamedIndex.isIndex(field)).toList()));
-}
-} catch (IOException | TidewaterException malformed) {
-return Optional.empty();
-}
-return columns.result();
-}
+    /** The columns that JSON Lines or Arrow rows have and the schema lacks. Malformed rows have none. */
+    public static Optional<Schema> newColumns(RowFormat format, byte[] rows, Schema schema) {
+        var columns = new NewColumns(schema);
+        try {
+            if (format == RowFormat.JSONL) {
+                JsonNewColumns.find(new ByteArrayInputStream(rows), schema, Limits.MAX_BATCH_BYTES, columns);
+            } else {
+                columns.declare(new Type.Struct(ArrowReader.schemaOf(rows).fields().stream()
+                        .filter(field -> !UnnamedIndex.isIndex(field))
+                        .toList()));
+            }
+        } catch (IOException | TidewaterException malformed) {
+            return Optional.empty();
+        }
+        return columns.result();
+    }
 }

@@ -3,7 +3,6 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -13,6 +12,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Position;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.object.LakeStore;
@@ -88,24 +88,25 @@ class DrawnChangesTest {
     }
 
     @Test
-void aHundredColumnsThatAreGainedInADayRewriteOldRowsFourTimes() {
-table.append(Rows.edges(table.schema(), 50, new Random(1)));
-table.change(new DefinitionChange.GainColumns(true));
+    void aHundredColumnsThatAreGainedInADayRewriteOldRowsFourTimes() {
+        table.append(Rows.edges(table.schema(), 50, new Random(1)));
+        table.change(new DefinitionChange.GainColumns(true));
 
-for (int column = 0; column < 100; column++) {
-TableDefinition next = table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT));
-table.redefine(next.revised(next.rules().withGaining(next.rules().gaining().after(next.schemaId(), table.nowMillis))));
-table.maintain();
-table.advance(Duration.ofMinutes(14));
-}
+        for (int column = 0; column < 100; column++) {
+            TableDefinition next = table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT));
+            table.redefine(next.revised(
+                    next.rules().withGaining(next.rules().gaining().after(next.schemaId(), table.nowMillis))));
+            table.maintain();
+            table.advance(Duration.ofMinutes(14));
+        }
 
-assertThat(table.rewrittenRows).isEqualTo(4 * 50);
-table.change(new DefinitionChange.GainColumns(false));
-table.maintain();
-assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
-}
+        assertThat(table.rewrittenRows).isEqualTo(4 * 50);
+        table.change(new DefinitionChange.GainColumns(false));
+        table.maintain();
+        assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {

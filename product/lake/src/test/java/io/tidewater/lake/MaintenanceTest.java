@@ -205,8 +205,8 @@ class MaintenanceTest {
 
         assertThat(table.stock().reachableKeys())
                 .isEqualTo(table.icebergKeys())
-                .anyMatch(key -> key.endsWith(".settled.avro"));
-        assertThat(table.store.reads).noneMatch(key -> key.endsWith(".settled.avro"));
+                .anyMatch(key -> key.endsWith(".shelf.avro"));
+        assertThat(table.store.reads).noneMatch(key -> key.endsWith(".shelf.avro"));
         assertThat(table.rows()).hasSize(nextId);
     }
 

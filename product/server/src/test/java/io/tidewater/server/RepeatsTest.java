@@ -3,14 +3,14 @@ package io.tidewater.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Type;
 import io.tidewater.client.Tidewater;
 import java.net.http.HttpResponse;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,20 +119,24 @@ class RepeatsTest {
     }
 
     @Test
-void javaWritersBringColumns() {
-try (var client = Tidewater.connect(http.address()); var stream = client.stream(table, "job"); var out = client.transaction(table, "job")) {
-client.gainColumns(table, true);
-stream.append(List.of(Map.of("id", 1, "ratio", 0.5), Map.of("id", 2, "price", 10), Map.of("id", 3, "price", 10.5)));
-out.append(List.of(Map.of("id", 4, "ratio", 0.1)));
-out.append(List.of(Map.of("id", 5, "price", 11, "tags", List.of("a"))));
-out.commit(null);
+    void javaWritersBringColumns() {
+        try (var client = Tidewater.connect(http.address());
+                var stream = client.stream(table, "job");
+                var out = client.transaction(table, "job")) {
+            client.gainColumns(table, true);
+            stream.append(List.of(
+                    Map.of("id", 1, "ratio", 0.5), Map.of("id", 2, "price", 10), Map.of("id", 3, "price", 10.5)));
+            out.append(List.of(Map.of("id", 4, "ratio", 0.1)));
+            out.append(List.of(Map.of("id", 5, "price", 11, "tags", List.of("a"))));
+            out.commit(null);
 
-assertThat(client.describeTable(table).schema().toString()).endsWith("price double, tags list<string>");
-assertThat(client.count(table, ScanRequest.all().withWhere("price >= 10 or ratio > 0"))).isEqualTo(5);
-}
-}
+            assertThat(client.describeTable(table).schema().toString()).endsWith("price double, tags list<string>");
+            assertThat(client.count(table, ScanRequest.all().withWhere("price >= 10 or ratio > 0")))
+                    .isEqualTo(5);
+        }
+    }
 
-@Test
+    @Test
     void aCallIsJudgedAsTheRouteIs() {
         append(0, Http.rows(0, 3)).ok();
 

@@ -37,10 +37,10 @@ public final class BadRowException extends TidewaterException {
     }
 
     public boolean isOfUnknownColumn() {
-return reason.startsWith(ColumnNames.UNKNOWN);
-}
+        return reason.startsWith(ColumnNames.UNKNOWN);
+    }
 
-public BadRowException atRow(long index) {
+    public BadRowException atRow(long index) {
         return new BadRowException(index, column, reason);
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.api.rows;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import java.util.Arrays;
@@ -8,12 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Matches an input's column names to a table's. Letter case and surrounding spaces do not matter. */
 public final class ColumnNames {
     static final String UNKNOWN = "the table has no such column";
 
-private final List<Field> fields;
+    private final List<Field> fields;
     private final Map<String, Integer> exact = new HashMap<>();
     private final Map<String, Integer> loose = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -26,29 +26,29 @@ private final List<Field> fields;
 
     /** The position of the field with this name. An unknown name is refused, since its values would be lost. */
     public int indexOf(String name) {
-Integer index = find(name);
-if (index == null) {
-throw new BadRowException(UNKNOWN + "; it has " + Schema.listNames(fields)).within(name);
-}
-return index;
-}
+        Integer index = find(name);
+        if (index == null) {
+            throw new BadRowException(UNKNOWN + "; it has " + Schema.listNames(fields)).within(name);
+        }
+        return index;
+    }
 
-public boolean has(String name) {
-return find(name) != null;
-}
+    public boolean has(String name) {
+        return find(name) != null;
+    }
 
-private @Nullable Integer find(String name) {
-Integer index = exact.get(name);
-if (index != null) {
-return index;
-}
-if (loose.isEmpty()) {
-fields.forEach(field -> loose.putIfAbsent(field.name().strip(), exact.get(field.name())));
-}
-return loose.get(name.strip());
-}
+    private @Nullable Integer find(String name) {
+        Integer index = exact.get(name);
+        if (index != null) {
+            return index;
+        }
+        if (loose.isEmpty()) {
+            fields.forEach(field -> loose.putIfAbsent(field.name().strip(), exact.get(field.name())));
+        }
+        return loose.get(name.strip());
+    }
 
-/** For each field, where it is among the names, or -1 for an optional one that is missing. */
+    /** For each field, where it is among the names, or -1 for an optional one that is missing. */
     public int[] positionsIn(List<String> names) {
         int[] positions = new int[fields.size()];
         Arrays.fill(positions, -1);

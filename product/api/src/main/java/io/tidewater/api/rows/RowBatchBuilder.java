@@ -75,14 +75,14 @@ public final class RowBatchBuilder {
     }
 
     /** A builder of a later schema, which takes over the rows so far. */
-public RowBatchBuilder movedTo(Schema later) {
-RowBatch soFar = build().project(later);
-var next = new RowBatchBuilder(later, soFar.rowCount());
-next.appendRange(soFar, 0, soFar.rowCount());
-return next;
-}
+    public RowBatchBuilder movedTo(Schema later) {
+        RowBatch soFar = build().project(later);
+        var next = new RowBatchBuilder(later, soFar.rowCount());
+        next.appendRange(soFar, 0, soFar.rowCount());
+        return next;
+    }
 
-/** Hands over the rows, and starts again empty. */
+    /** Hands over the rows, and starts again empty. */
     public RowBatch build() {
         return build(rowCount());
     }

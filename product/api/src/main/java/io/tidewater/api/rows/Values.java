@@ -195,8 +195,11 @@ public final class Values {
         }
         if (found < byName.size()) {
             var names = new ColumnNames(fields);
-var given = byName.entrySet().stream().filter(entry -> entry.getValue() != null || names.has(String.valueOf(entry.getKey()))).toList();
-int[] positions = names.positionsIn(given.stream().map(entry -> String.valueOf(entry.getKey())).toList());
+            var given = byName.entrySet().stream()
+                    .filter(entry -> entry.getValue() != null || names.has(String.valueOf(entry.getKey())))
+                    .toList();
+            int[] positions = names.positionsIn(
+                    given.stream().map(entry -> String.valueOf(entry.getKey())).toList());
             for (int i = 0; i < values.length; i++) {
                 values[i] = positions[i] < 0 ? null : given.get(positions[i]).getValue();
             }

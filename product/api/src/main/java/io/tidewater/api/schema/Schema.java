@@ -224,15 +224,15 @@ public record Schema(List<Field> fields) {
     }
 
     public static boolean isColumnName(String name) {
-try {
-of(Field.optional(name, Type.STRING));
-return true;
-} catch (TidewaterException refused) {
-return false;
-}
-}
+        try {
+            of(Field.optional(name, Type.STRING));
+            return true;
+        } catch (TidewaterException refused) {
+            return false;
+        }
+    }
 
-/** Fails unless this is a valid schema that only adds optional fields to the previous one, or widens its types. */
+    /** Fails unless this is a valid schema that only adds optional fields to the previous one, or widens its types. */
     public void checkEvolvesFrom(Schema previous) {
         SchemaRules.checkEvolution("", previous.fields, fields, previous.highestId());
         validate();

@@ -1,10 +1,9 @@
 package io.tidewater.api.schema;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.function.IntSupplier;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -105,55 +105,68 @@ public record SchemaHistory(List<Schema> schemas) {
     }
 
     /** A name of this schema that now means another column. */
-public Optional<String> movedName(int schemaId) {
-return movedName(schemaId, id -> true);
-}
+    public Optional<String> movedName(int schemaId) {
+        return movedName(schemaId, id -> true);
+    }
 
-/** The current schema with whichever of a writer's columns it lacks. A former name is refused, since no writer may undo a change. */
-public Schema with(Schema brought) {
-return new Schema(joined(TOP, current().fields(), brought.fields(), Schema.idsAfter(highestId())));
-}
+    /** The current schema with whichever of a writer's columns it lacks. A former name is refused, since no writer may undo a change. */
+    public Schema with(Schema brought) {
+        return new Schema(joined(TOP, current().fields(), brought.fields(), Schema.idsAfter(highestId())));
+    }
 
-private List<Field> joined(int parent, List<Field> own, List<Field> brought, IntSupplier nextId) {
-var joined = new ArrayList<>(own);
-var positions = new HashMap<Place, Integer>();
-for (int at = 0; at < own.size(); at++) {
-positions.putIfAbsent(Place.of(parent, own.get(at)), at);
-}
-var added = new LinkedHashMap<Place, Field>();
-for (Field field : brought) {
-Integer at = positions.get(Place.of(parent, field));
-Field old = at == null ? null : joined.get(at);
-if (at == null || old == null) {
-added.put(Place.of(parent, field), Field.optional(field.name(), field.type()));
-} else if (old.type().isNested() && old.type().kind() == field.type().kind()) {
-joined.set(at, old.withType(old.type().withChildren(joined(old.id(), old.type().children(), field.type().children(), nextId))));
-}
-}
-for (int earlier = schemas.size() - 2; earlier >= 0 && !added.isEmpty(); earlier--) {
-if (!schemas.get(earlier + 1).isExtensionOf(schemas.get(earlier))) {
-refuseNamesOf(schemas.get(earlier), added.keySet());
-}
-}
-joined.addAll(Schema.numbered(List.copyOf(added.values()), nextId));
-return joined;
-}
+    private List<Field> joined(int parent, List<Field> own, List<Field> brought, IntSupplier nextId) {
+        var joined = new ArrayList<>(own);
+        var positions = new HashMap<Place, Integer>();
+        for (int at = 0; at < own.size(); at++) {
+            positions.putIfAbsent(Place.of(parent, own.get(at)), at);
+        }
+        var added = new LinkedHashMap<Place, Field>();
+        for (Field field : brought) {
+            Integer at = positions.get(Place.of(parent, field));
+            Field old = at == null ? null : joined.get(at);
+            if (at == null || old == null) {
+                added.put(Place.of(parent, field), Field.optional(field.name(), field.type()));
+            } else if (old.type().isNested()
+                    && old.type().kind() == field.type().kind()) {
+                joined.set(
+                        at,
+                        old.withType(old.type()
+                                .withChildren(joined(
+                                        old.id(),
+                                        old.type().children(),
+                                        field.type().children(),
+                                        nextId))));
+            }
+        }
+        for (int earlier = schemas.size() - 2; earlier >= 0 && !added.isEmpty(); earlier--) {
+            if (!schemas.get(earlier + 1).isExtensionOf(schemas.get(earlier))) {
+                refuseNamesOf(schemas.get(earlier), added.keySet());
+            }
+        }
+        joined.addAll(Schema.numbered(List.copyOf(added.values()), nextId));
+        return joined;
+    }
 
-private void refuseNamesOf(Schema earlier, Set<Place> added) {
-idsByPlace(earlier).forEach((place, id) -> {
-if (added.contains(place)) {
-String fate = current().findField(id).map(now -> "was renamed to " + Lexer.show(now.name())).orElse("was dropped");
-throw new TidewaterException(ErrorCode.BAD_ROWS,
-"column " + Lexer.show(String.join(".", earlier.pathTo(id))) + " " + fate + ", so no row of the batch was taken: change the writer, or add a column of that name");
-}
-});
-}
+    private void refuseNamesOf(Schema earlier, Set<Place> added) {
+        idsByPlace(earlier).forEach((place, id) -> {
+            if (added.contains(place)) {
+                String fate = current()
+                        .findField(id)
+                        .map(now -> "was renamed to " + Lexer.show(now.name()))
+                        .orElse("was dropped");
+                throw new TidewaterException(
+                        ErrorCode.BAD_ROWS,
+                        "column " + Lexer.show(String.join(".", earlier.pathTo(id))) + " " + fate
+                                + ", so no row of the batch was taken: change the writer, or add a column of that name");
+            }
+        });
+    }
 
-private int highestId() {
-return schemas.stream().mapToInt(Schema::highestId).max().orElseThrow();
-}
+    private int highestId() {
+        return schemas.stream().mapToInt(Schema::highestId).max().orElseThrow();
+    }
 
-private Optional<String> movedName(int schemaId, IntPredicate among) {
+    private Optional<String> movedName(int schemaId, IntPredicate among) {
         Map<Place, Integer> now = idsByPlace(current());
         return idsByPlace(schemas.get(schemaId)).entrySet().stream()
                 .filter(old -> !old.getValue().equals(now.getOrDefault(old.getKey(), old.getValue()))

@@ -43,12 +43,13 @@ public sealed interface DefinitionChange {
             return table.revised(table.rules().withWritersMayReplace(allowed));
         }
     }
-/** Lets writers add the columns that they bring, or stops that. */
-@JsonTypeName("gain_columns")
-record GainColumns(Boolean on) implements DefinitionChange {
-@Override
-public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
-return table.revised(table.rules().withGaining(table.rules().gaining().turned(on)));
-}
-}
+    /** Lets writers add the columns that they bring, or stops that. */
+    @JsonTypeName("gain_columns")
+    record GainColumns(Boolean on) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            return table.revised(
+                    table.rules().withGaining(table.rules().gaining().turned(on)));
+        }
+    }
 }

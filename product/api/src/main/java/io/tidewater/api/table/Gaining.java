@@ -11,36 +11,42 @@ import java.util.OptionalLong;
  * @param pausedAtMillis when the present pause began
  */
 public record Gaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
-public static final Gaining NEVER = new Gaining(false, 0, 0, 0, 0);
+    public static final Gaining NEVER = new Gaining(false, 0, 0, 0, 0);
 
-private static final long FIRST_PAUSE_MILLIS = Duration.ofHours(1).toMillis();
-private static final long LONGEST_PAUSE_MILLIS = Duration.ofDays(30).toMillis();
-private static final int PAUSE_GROWTH = 4;
+    private static final long FIRST_PAUSE_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long LONGEST_PAUSE_MILLIS = Duration.ofDays(30).toMillis();
+    private static final int PAUSE_GROWTH = 4;
 
-public boolean waitsWith(int schemaId) {
-return firstWaiting > 0 && firstWaiting <= schemaId && schemaId <= lastWaiting;
-}
+    public boolean waitsWith(int schemaId) {
+        return firstWaiting > 0 && firstWaiting <= schemaId && schemaId <= lastWaiting;
+    }
 
-/** When the schemas that wait are to be {@link #released}, if any do. */
-public OptionalLong dueMillis() {
-return firstWaiting == 0 ? OptionalLong.empty() : OptionalLong.of(pausedAtMillis + pauseMillis);
-}
+    /** When the schemas that wait are to be {@link #released}, if any do. */
+    public OptionalLong dueMillis() {
+        return firstWaiting == 0 ? OptionalLong.empty() : OptionalLong.of(pausedAtMillis + pauseMillis);
+    }
 
-/** After the table has gained this schema. An admin's change in between ends the wait of those before it. */
-public Gaining after(int schemaId, long nowMillis) {
-if (nowMillis >= pausedAtMillis + pauseMillis) {
-return released(nowMillis);
-}
-return new Gaining(on, waitsWith(schemaId - 1) ? firstWaiting : schemaId, schemaId, pausedAtMillis, pauseMillis);
-}
+    /** After the table has gained this schema. An admin's change in between ends the wait of those before it. */
+    public Gaining after(int schemaId, long nowMillis) {
+        if (nowMillis >= pausedAtMillis + pauseMillis) {
+            return released(nowMillis);
+        }
+        return new Gaining(
+                on, waitsWith(schemaId - 1) ? firstWaiting : schemaId, schemaId, pausedAtMillis, pauseMillis);
+    }
 
-/** With no schema waiting, at the start of the next pause. A table that has gained nothing for long starts afresh. */
-public Gaining released(long nowMillis) {
-boolean afresh = nowMillis - pausedAtMillis > pauseMillis + LONGEST_PAUSE_MILLIS;
-return new Gaining(on, 0, 0, nowMillis, afresh ? FIRST_PAUSE_MILLIS : Math.min(LONGEST_PAUSE_MILLIS, PAUSE_GROWTH * pauseMillis));
-}
+    /** With no schema waiting, at the start of the next pause. A table that has gained nothing for long starts afresh. */
+    public Gaining released(long nowMillis) {
+        boolean afresh = nowMillis - pausedAtMillis > pauseMillis + LONGEST_PAUSE_MILLIS;
+        return new Gaining(
+                on,
+                0,
+                0,
+                nowMillis,
+                afresh ? FIRST_PAUSE_MILLIS : Math.min(LONGEST_PAUSE_MILLIS, PAUSE_GROWTH * pauseMillis));
+    }
 
-Gaining turned(boolean wanted) {
-return wanted == on ? this : new Gaining(wanted, 0, 0, 0, 0);
-}
+    Gaining turned(boolean wanted) {
+        return wanted == on ? this : new Gaining(wanted, 0, 0, 0, 0);
+    }
 }

@@ -43,12 +43,12 @@ public record PartitionTerm(int fieldId, String transform) {
     }
 
     /** What Iceberg would call its partition field. */
-String fieldNameIn(Schema schema) {
-String suffix = isIdentity() ? "" : "_" + transform.replaceFirst("(ate)?\\[.*", "");
-return schema.findField(fieldId).orElseThrow().name() + suffix;
-}
+    String fieldNameIn(Schema schema) {
+        String suffix = isIdentity() ? "" : "_" + transform.replaceFirst("(ate)?\\[.*", "");
+        return schema.findField(fieldId).orElseThrow().name() + suffix;
+    }
 
-/** As {@link #parse} takes it. */
+    /** As {@link #parse} takes it. */
     public String textIn(Schema schema) {
         String column = Lexer.quoteName(schema.findField(fieldId).orElseThrow().name());
         if (isIdentity()) {

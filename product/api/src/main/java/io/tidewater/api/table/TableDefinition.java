@@ -1,13 +1,13 @@
 package io.tidewater.api.table;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -96,22 +96,26 @@ public record TableDefinition(
     }
 
     /** Each term of any partitioning, in order of first use, with the name that its partition field has for ever. */
-public Map<PartitionTerm, String> partitionFields() {
-var names = new LinkedHashMap<PartitionTerm, String>();
-for (Partitioning each : partitionings()) {
-Schema then = schemas.get(each.schemaId());
-for (PartitionTerm term : each.terms()) {
-String name = term.fieldNameIn(then);
-while (each.schemaId() > 0 && (names.containsValue(name) || (then.indexOf(name) >= 0 && !(term.isIdentity() && then.field(name).id() == term.fieldId())))) {
-name += "_" + names.size();
-}
-names.putIfAbsent(term, name);
-}
-}
-return names;
-}
+    public Map<PartitionTerm, String> partitionFields() {
+        var names = new LinkedHashMap<PartitionTerm, String>();
+        for (Partitioning each : partitionings()) {
+            Schema then = schemas.get(each.schemaId());
+            for (PartitionTerm term : each.terms()) {
+                String name = term.fieldNameIn(then);
+                while (each.schemaId() > 0
+                        && (names.containsValue(name)
+                                || (then.indexOf(name) >= 0
+                                        && !(term.isIdentity()
+                                                && then.field(name).id() == term.fieldId())))) {
+                    name += "_" + names.size();
+                }
+                names.putIfAbsent(term, name);
+            }
+        }
+        return names;
+    }
 
-/** With a schema in which a column has another name, which {@code partitionBy} then has too. */
+    /** With a schema in which a column has another name, which {@code partitionBy} then has too. */
     TableDefinition withRenaming(Schema next) {
         List<Partitioning> all = partitionings();
         Partitioning last = all.get(all.size() - 1);

@@ -35,7 +35,7 @@ public record TableRules(int revision, List<Partitioning> partitionings, boolean
         return new TableRules(revision, partitionings, allowed, gaining);
     }
 
-public TableRules withGaining(Gaining other) {
-return new TableRules(revision, partitionings, writersMayReplace, other);
-}
+    public TableRules withGaining(Gaining other) {
+        return new TableRules(revision, partitionings, writersMayReplace, other);
+    }
 }

@@ -99,17 +99,18 @@ public sealed interface Call<R extends Reply> {
     }
 
     /**
-* A writer in {@code schemaId} has rows with other columns. The table gains them if it has opted in. The reply's last schema is
-* the one to write in, which is the writer's own if no later one would help.
-*/
-@JsonTypeName("bring_columns")
-record BringColumns(TableName table, String tableId, int schemaId, Schema columns) implements ToTablet<Reply.Table> {
-public BringColumns(TableDefinition known, Schema columns) {
-this(known.name(), known.id(), known.schemaId(), columns);
-}
-}
+     * A writer in {@code schemaId} has rows with other columns. The table gains them if it has opted in. The reply's last schema is
+     * the one to write in, which is the writer's own unless it has.
+     */
+    @JsonTypeName("bring_columns")
+    record BringColumns(TableName table, String tableId, int schemaId, Schema columns)
+            implements ToTablet<Reply.Table> {
+        public BringColumns(TableDefinition known, Schema columns) {
+            this(known.name(), known.id(), known.schemaId(), columns);
+        }
+    }
 
-@JsonTypeName("drop_table")
+    @JsonTypeName("drop_table")
     record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done> {}
 
     /** A call for the shard at position 0, which decides every namespace's rules. */
@@ -335,7 +336,15 @@ this(known.name(), known.id(), known.schemaId(), columns);
      * @param findColumns if the rows have columns that the schema lacks, the reply has only those
      */
     @JsonTypeName("convert_rows")
-    record ConvertRows(TableName table, Schema schema, boolean tagged, boolean setAside, boolean unrounded, byte[] rows, boolean findColumns) implements Call<Reply.Converted> {}
+    record ConvertRows(
+            TableName table,
+            Schema schema,
+            boolean tagged,
+            boolean setAside,
+            boolean unrounded,
+            byte[] rows,
+            boolean findColumns)
+            implements Call<Reply.Converted> {}
 
     /**
      * Seals the tablet's open generation, unless it is empty.

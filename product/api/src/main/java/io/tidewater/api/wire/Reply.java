@@ -1,6 +1,5 @@
 package io.tidewater.api.wire;
 
-import io.tidewater.api.schema.Schema;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -9,6 +8,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
@@ -152,7 +152,8 @@ public sealed interface Reply {
 
     /** The rows that do not fit, counted from 0, and the others as an Arrow stream. */
     @JsonTypeName("converted")
-    record Converted(List<Rejected> rejected, byte[] rows, @Nullable Schema newColumns) implements Reply {
+    record Converted(
+            List<Rejected> rejected, byte[] rows, @Nullable Schema newColumns) implements Reply {
         public record Rejected(long row, String message) {}
     }
 

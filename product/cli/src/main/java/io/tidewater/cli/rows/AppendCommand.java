@@ -90,8 +90,7 @@ public final class AppendCommand extends ClientAction {
             var notes = new Notes(terminal);
             List<Input> inputs = Input.allOf(files, inputFlags, terminal, notes);
 
-            TableDefinition definition =
-                    GainedColumns.of(table, inputs, session, notes);
+            TableDefinition definition = GainedColumns.of(table, inputs, session, notes);
             notes.ofIdleFolders(inputs, definition.schema());
 
             var run = new Run(definition, name, session, terminal, lastWord);

@@ -1,39 +1,40 @@
 package io.tidewater.cli.rows;
 
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.cli.command.Session;
 import java.io.IOException;
 import java.util.List;
-import io.tidewater.api.schema.Schema;
-import io.tidewater.cli.command.Session;
 
 /** Has a table that has opted in gain the columns of a load's files. */
 final class GainedColumns {
-private GainedColumns() {}
+    private GainedColumns() {}
 
-/** The definition to load in. Every row is checked first, so that files which will be refused add no column. */
-static TableDefinition of(TableName name, List<Input> inputs, Session session, Notes notes) throws IOException {
-TableDefinition table = session.await(name, session.tables().describe(name)).definition();
-if (!table.rules().gaining().on()) {
-return table;
-}
-var found = new NewColumns(table.schema());
-for (Input input : inputs) {
-input.show(table.schema(), found);
-}
-Schema brought = found.result().orElse(null);
-if (brought == null) {
-return table;
-}
-Schema wanted = table.history().with(brought);
-for (Input input : inputs) {
-Load.read(input, inputs.size() == 1, wanted, 0, _ -> {});
-}
-Reply.Table gained = session.await(session.call(new Call.BringColumns(table, brought)));
-notes.accept(name + " has gained " + brought);
-return gained.definition();
-}
+    /** The definition to load in. Every row is checked first, so that files which will be refused add no column. */
+    static TableDefinition of(TableName name, List<Input> inputs, Session session, Notes notes) throws IOException {
+        TableDefinition table =
+                session.await(name, session.tables().describe(name)).definition();
+        if (!table.rules().gaining().on()) {
+            return table;
+        }
+        var found = new NewColumns(table.schema());
+        for (Input input : inputs) {
+            input.show(table.schema(), found);
+        }
+        Schema brought = found.result().orElse(null);
+        if (brought == null) {
+            return table;
+        }
+        Schema wanted = table.history().with(brought);
+        for (Input input : inputs) {
+            Load.read(input, inputs.size() == 1, wanted, 0, _ -> {});
+        }
+        Reply.Table gained = session.await(session.call(new Call.BringColumns(table, brought)));
+        notes.accept(name + " has gained " + brought);
+        return gained.definition();
+    }
 }

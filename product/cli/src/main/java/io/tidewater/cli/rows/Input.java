@@ -1,9 +1,8 @@
 package io.tidewater.cli.rows;
 
-import io.tidewater.api.rows.NewColumns;
-import io.tidewater.formats.json.JsonNewColumns;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -26,6 +25,7 @@ import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.file.JoinedFiles;
 import io.tidewater.formats.file.Spool;
+import io.tidewater.formats.json.JsonNewColumns;
 import io.tidewater.parquet.LocalParquetFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -129,22 +129,22 @@ public final class Input {
     }
 
     /** Reads it once more than loading it does, so a pipe is kept on disk. What is wrong with it is left for the load to say. */
-void show(Schema table, NewColumns columns) throws IOException {
-pin();
-try {
-if (streamed.equals(Optional.of(FileFormat.JSONL))) {
-try (InputStream in = Gunzip.ifGzipped(open())) {
-JsonNewColumns.find(in, table, Integer.MAX_VALUE, columns);
-}
-} else if (!hasNothing) {
-columns.declare(new Type.Struct(ownSchema().fields()));
-}
-} catch (TidewaterException malformed) {
-return;
-}
-}
+    void show(Schema table, NewColumns columns) throws IOException {
+        pin();
+        try {
+            if (streamed.equals(Optional.of(FileFormat.JSONL))) {
+                try (InputStream in = Gunzip.ifGzipped(open())) {
+                    JsonNewColumns.find(in, table, Integer.MAX_VALUE, columns);
+                }
+            } else if (!hasNothing) {
+                columns.declare(new Type.Struct(ownSchema().fields()));
+            }
+        } catch (TidewaterException malformed) {
+            return;
+        }
+    }
 
-private Schema ownSchema() throws IOException {
+    private Schema ownSchema() throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
                 return streamed.get().inferSchema(in, csv.ofWholeInput(), notes);

@@ -94,7 +94,7 @@ public final class TransactionCommand implements Group {
         @Override
         protected Exit run(Session session, Terminal terminal) throws IOException {
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-TableDefinition definition = load.prepare(table);
+            TableDefinition definition = load.prepare(table);
             PartWriter out = session.transactions().stage(definition);
             long rows = load.send(out.schema(), out::appendEncoded);
             String part = session.await(out.finish()).toString();
@@ -155,7 +155,7 @@ TableDefinition definition = load.prepare(table);
             }
             var next = CommitHandle.parse(handle);
             List<Part> staged = parts.stream().map(Part::parse).toList();
-if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
+            if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
                 String deed = replace == null
                         ? "commit to " + of.table + ", and remove no row"
                         : "replace " + Words.counted(session.count(of.table, replace), "row") + " of " + of.table;
@@ -163,9 +163,9 @@ if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
                     return Exit.DONE;
                 }
             }
-                        AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-TableDefinition definition = load.prepare(of.table);
-TransactionWriter out = session.transactions().resume(definition, of.name, next);
+            AtomicLoad load = loadOf(files, inputFlags, session, terminal);
+            TableDefinition definition = load.prepare(of.table);
+            TransactionWriter out = session.transactions().resume(definition, of.name, next);
             long rows = load.send(out.schema(), out::appendEncoded);
             long number = session.await(out.commit(cursor, staged, replace));
             return report(
@@ -177,12 +177,11 @@ TransactionWriter out = session.transactions().resume(definition, of.name, next)
         }
     }
 
-    private static AtomicLoad loadOf(
-            List<Path> files, InputFlags flags, Session session, Terminal terminal)
+    private static AtomicLoad loadOf(List<Path> files, InputFlags flags, Session session, Terminal terminal)
             throws IOException {
         var notes = new Notes(terminal);
         List<Input> inputs = Input.allOf(files, flags, terminal, notes);
-        
+
         return new AtomicLoad(inputs, notes, session, terminal);
     }
 

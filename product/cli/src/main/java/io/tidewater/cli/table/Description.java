@@ -17,7 +17,8 @@ record Description(
         TableName table,
         String tableId,
         int tablets,
-        List<String> partitionBy, boolean gainsColumns,
+        List<String> partitionBy,
+        boolean gainsColumns,
         int schemaId,
         List<Column> columns,
         @Nullable Long snapshotId,
@@ -36,7 +37,8 @@ record Description(
                 table.name(),
                 table.id(),
                 table.tablets(),
-                table.partitionBy(), table.rules().gaining().on(),
+                table.partitionBy(),
+                table.rules().gaining().on(),
                 table.schemaId(),
                 table.schema().fields().stream()
                         .map(field -> new Column(
@@ -61,7 +63,7 @@ record Description(
                 .row("tablets", tablets)
                 .row("partitioned by", partitionBy.isEmpty() ? "-" : String.join(", ", partitionBy))
                 .row("gains columns", gainsColumns ? "yes" : "no")
-.row("snapshot", snapshotId == null ? "-" : snapshotId)
+                .row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
         if (stats != null) {
             addTo(facts, stats);

@@ -4,55 +4,55 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Schema;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import io.tidewater.api.schema.Schema;
 
 /** Builds the batches of one append whose rows are given by name. Only a row that does not fit starts a search for new columns. */
 public final class NamedRows {
-private final Iterable<? extends Map<String, ?>> all;
-private final UnaryOperator<Schema> bring;
-private RowBatchBuilder builder;
-private boolean askedInVain;
+    private final Iterable<? extends Map<String, ?>> all;
+    private final UnaryOperator<Schema> bring;
+    private RowBatchBuilder builder;
+    private boolean askedInVain;
 
-/** {@code bring} is given the columns that the rows bring, and gives the schema to write in. */
-public NamedRows(Iterable<? extends Map<String, ?>> all, Schema schema, UnaryOperator<Schema> bring) {
-this.all = all;
-this.bring = bring;
-this.builder = RowBatch.builder(schema);
-}
+    /** {@code bring} is given the columns that the rows bring, and gives the schema to write in. */
+    public NamedRows(Iterable<? extends Map<String, ?>> all, Schema schema, UnaryOperator<Schema> bring) {
+        this.all = all;
+        this.bring = bring;
+        this.builder = RowBatch.builder(schema);
+    }
 
-/** Adds the next of the rows, or gives what is wrong with it. */
-public Optional<BadRowException> add(Map<String, ?> row) {
-try {
-builder.addRow(row);
-return Optional.empty();
-} catch (BadRowException bad) {
-return !askedInVain && bad.isOfUnknownColumn() && movesOnFor(row) ? add(row) : Optional.of(bad);
-}
-}
+    /** Adds the next of the rows, or gives what is wrong with it. */
+    public Optional<BadRowException> add(Map<String, ?> row) {
+        try {
+            builder.addRow(row);
+            return Optional.empty();
+        } catch (BadRowException bad) {
+            return !askedInVain && bad.isOfUnknownColumn() && movesOnFor(row) ? add(row) : Optional.of(bad);
+        }
+    }
 
-public RowBatchBuilder builder() {
-return builder;
-}
+    public RowBatchBuilder builder() {
+        return builder;
+    }
 
-/** Only a collection can be read twice, so that all its values decide a type. */
-private boolean movesOnFor(Map<String, ?> row) {
-var found = new NewColumns(builder.schema());
-found.see(row);
-if (found.result().isEmpty()) {
-return false;
-}
-if (all instanceof Collection) {
-all.forEach(found::see);
-}
-Schema later = found.result().map(bring).orElse(builder.schema());
-askedInVain = later.equals(builder.schema());
-if (!askedInVain) {
-builder = builder.movedTo(later);
-}
-return !askedInVain;
-}
+    /** Only a collection can be read twice, so that all its values decide a type. */
+    private boolean movesOnFor(Map<String, ?> row) {
+        var found = new NewColumns(builder.schema());
+        found.see(row);
+        if (found.result().isEmpty()) {
+            return false;
+        }
+        if (all instanceof Collection) {
+            all.forEach(found::see);
+        }
+        Schema later = found.result().map(bring).orElse(builder.schema());
+        askedInVain = later.equals(builder.schema());
+        if (!askedInVain) {
+            builder = builder.movedTo(later);
+        }
+        return !askedInVain;
+    }
 }

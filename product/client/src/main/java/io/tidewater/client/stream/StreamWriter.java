@@ -1,18 +1,16 @@
 package io.tidewater.client.stream;
 
-import io.tidewater.api.wire.Call;
-import io.tidewater.protocol.routing.Caller;
-import io.tidewater.protocol.routing.Operation;
-import java.util.function.UnaryOperator;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.wire.Call;
+import io.tidewater.protocol.routing.Caller;
+import io.tidewater.protocol.routing.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ public final class StreamWriter {
     private final OpenWriters writers;
 
     private volatile TableDefinition table;
-private long nextOffset;
+    private long nextOffset;
     private @Nullable String cursor;
     private long bufferedBytes;
     private CompletableFuture<Long> newest;
@@ -76,7 +75,9 @@ private long nextOffset;
     /** Earlier writers of the stream that were in doubt. A job that asks where to resume knows what they have lost. */
     private volatile List<StreamWriter> doubtedBefore;
 
-    StreamWriter(Caller caller, TableDefinition table,
+    StreamWriter(
+            Caller caller,
+            TableDefinition table,
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
@@ -86,7 +87,7 @@ private long nextOffset;
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
         this.caller = caller;
-this.table = table;
+        this.table = table;
         this.name = opened.name();
         this.options = options;
         this.pipeline = pipeline;
@@ -156,48 +157,59 @@ this.table = table;
     }
 
     /**
-* The same for rows given by column name. It cannot wait for a new column, so if the table gains those, it refuses a
-* batch that has one as {@code schema_conflict}: call {@link #bringColumns}, and append it again.
-*/
-public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor) {
-TableDefinition known = table;
-return append(rows, newCursor, known.schema(), columns -> {
-if (!known.history().with(columns).equals(known.schema()) && known.rules().gaining().on()) {
-throw new TidewaterException(ErrorCode.SCHEMA_CONFLICT, "the rows have new columns (" + columns + "): call bringColumns first");
-}
-return known.schema();
-});
-}
+     * The same for rows given by column name. It cannot wait for a new column, so if the table gains those, it refuses a
+     * batch that has one as {@code schema_conflict}: call {@link #bringColumns}, and append it again.
+     */
+    public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor) {
+        TableDefinition known = table;
+        return append(rows, newCursor, known.schema(), columns -> {
+            if (!known.history().with(columns).equals(known.schema())
+                    && known.rules().gaining().on()) {
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "the rows have new columns (" + columns + "): call bringColumns first");
+            }
+            return known.schema();
+        });
+    }
 
-/** The same for a caller whose {@code bring} waits for {@link #bringColumns}. */
-public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor, Schema first, UnaryOperator<Schema> bring) {
-checkRoom();
-var named = new NamedRows(rows, first, bring);
-long index = 0;
-for (Map<String, ?> row : rows) {
-Optional<BadRowException> bad = named.add(row);
-if (bad.isPresent()) {
-options.onRejected().reject(row, bad.get().atRow(index));
-}
-index++;
-}
-return enqueue(named.builder().build(), newCursor);
-}
+    /** The same for a caller whose {@code bring} waits for {@link #bringColumns}. */
+    public CompletableFuture<Long> append(
+            Iterable<? extends Map<String, ?>> rows,
+            @Nullable String newCursor,
+            Schema first,
+            UnaryOperator<Schema> bring) {
+        checkRoom();
+        var named = new NamedRows(rows, first, bring);
+        long index = 0;
+        for (Map<String, ?> row : rows) {
+            Optional<BadRowException> bad = named.add(row);
+            if (bad.isPresent()) {
+                options.onRejected().reject(row, bad.get().atRow(index));
+            }
+            index++;
+        }
+        return enqueue(named.builder().build(), newCursor);
+    }
 
-/**
-* Has the table gain these columns if it has opted in, and moves this writer to the table's schema if that has them all.
-* {@code NewColumns} finds those of some rows. Gives the schema to write in. Earlier ones stay valid.
-*/
-public CompletableFuture<Schema> bringColumns(Schema columns) {
-return Operation.run(caller, operation -> operation.call(new Call.BringColumns(table, columns)).thenApply(reply -> adopt(reply.definition())));
-}
+    /**
+     * If the table has opted in, has it gain these columns, and moves this writer to its newest schema.
+     * {@code NewColumns} finds those of some rows. Gives the schema to write in. Earlier ones stay valid.
+     */
+    public CompletableFuture<Schema> bringColumns(Schema columns) {
+        return Operation.run(
+                caller,
+                operation -> operation
+                        .call(new Call.BringColumns(table, columns))
+                        .thenApply(reply -> adopt(reply.definition())));
+    }
 
-private synchronized Schema adopt(TableDefinition newer) {
-table = newer.schemaId() >= table.schemaId() ? newer : table;
-return table.schema();
-}
+    private synchronized Schema adopt(TableDefinition newer) {
+        table = newer.schemaId() >= table.schemaId() ? newer : table;
+        return table.schema();
+    }
 
-/** Moves the cursor without rows, for a job whose input was all filtered out. */
+    /** Moves the cursor without rows, for a job whose input was all filtered out. */
     public CompletableFuture<Long> saveCursor(String newCursor) {
         return append(RowBatch.empty(schema()), newCursor);
     }

@@ -1,6 +1,5 @@
 package io.tidewater.client.transaction;
 
-import io.tidewater.api.wire.Call;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
@@ -9,6 +8,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.transaction.Part;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.stream.EncodedBatch;
 import io.tidewater.client.stream.StreamOptions;
@@ -35,14 +35,14 @@ public final class PartWriter {
     private record Piece(EncodedBatch rows, long weight) {}
 
     private final Caller caller;
-    
+
     private final String id;
     private final long token;
     private final int batchBytes;
     private final List<EncodedBatch> held = new ArrayList<>();
     private final Deque<CompletableFuture<?>> underWay = new ArrayDeque<>();
     private volatile TableDefinition table;
-private long heldWeight;
+    private long heldWeight;
     private int batches;
     private @Nullable String ended;
 
@@ -61,18 +61,22 @@ private long heldWeight;
     }
 
     /** As for a stream. */
-public CompletableFuture<Schema> bringColumns(Schema columns) {
-return Operation.run(caller, operation -> operation.call(new Call.BringColumns(table, columns)).thenApply(reply -> {
-table = reply.definition();
-return schema();
-}));
-}
+    public CompletableFuture<Schema> bringColumns(Schema columns) {
+        return Operation.run(
+                caller,
+                operation -> operation
+                        .call(new Call.BringColumns(table, columns))
+                        .thenApply(reply -> {
+                            table = reply.definition();
+                            return schema();
+                        }));
+    }
 
-TableDefinition table() {
-return table;
-}
+    TableDefinition table() {
+        return table;
+    }
 
-/** Takes all of the rows, or throws and takes none. The future completes once there is room for more. */
+    /** Takes all of the rows, or throws and takes none. The future completes once there is room for more. */
     public CompletableFuture<Void> append(RowBatch rows) {
         checkOpen();
         var pieces = new ArrayList<Piece>();

@@ -46,16 +46,16 @@ public final class TransactionWriter {
 
     public TableDefinition table() {
         return rows.table();
-}
+    }
 
-public Schema schema() {
-return rows.schema();
-}
+    public Schema schema() {
+        return rows.schema();
+    }
 
-/** As for a stream. The table keeps the columns even if nothing is committed. */
-public CompletableFuture<Schema> bringColumns(Schema columns) {
-return rows.bringColumns(columns);
-}
+    /** As for a stream. The table keeps the columns even if nothing is committed. */
+    public CompletableFuture<Schema> bringColumns(Schema columns) {
+        return rows.bringColumns(columns);
+    }
 
     /** The last committed cursor, or null if there is none. */
     public @Nullable String cursor() {

@@ -68,7 +68,7 @@ public final class Shard {
     private final Scrubber lacks;
     private final Reinstaller reinstaller;
     private final TableCalls tables;
-private final ColumnGainer gainer;
+    private final ColumnGainer gainer;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
     private final StatsCalls stats;
@@ -119,7 +119,7 @@ private final ColumnGainer gainer;
         var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
         reinstaller = new Reinstaller(context);
         gainer = new ColumnGainer(context, lookup, views, publisher);
-tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
+        tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
@@ -244,7 +244,7 @@ tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, 
                 tables.describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()));
             case Call.AlterTable call -> tables.alter(call);
             case Call.ChangeTable call -> tables.change(call);
-case Call.BringColumns call -> gainer.bring(call);
+            case Call.BringColumns call -> gainer.bring(call);
             case Call.DropTable call -> tables.drop(call);
             case Call.ListTables call -> tables.list(call);
             case Call.InstallTablet call -> tables.install(call);

@@ -95,10 +95,10 @@ public final class ArrowReader implements BatchReader {
     }
 
     public static Schema schemaOf(byte[] bytes) throws IOException {
-return new ArrowReader(messagesOf(bytes), Limits.MAX_DECOMPRESSED_BYTES, false).schema();
-}
+        return new ArrowReader(messagesOf(bytes), Limits.MAX_DECOMPRESSED_BYTES, false).schema();
+    }
 
-/** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
+    /** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
     public static RowBatch decodeFrame(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
         try {
             ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, true);

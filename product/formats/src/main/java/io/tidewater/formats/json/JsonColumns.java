@@ -91,11 +91,11 @@ public final class JsonColumns {
                     return -1;
                 }
                 String name = parser.currentName();
-// A null loses nothing by having no column.
-if (known.has(name) || parser.nextToken() != JsonToken.VALUE_NULL) {
-successors[previous] = known.indexOf(name);
-break;
-}
+                // A null loses nothing by having no column.
+                if (known.has(name) || parser.nextToken() != JsonToken.VALUE_NULL) {
+                    successors[previous] = known.indexOf(name);
+                    break;
+                }
             }
             return successors[previous];
         }

@@ -1,10 +1,10 @@
 package io.tidewater.formats.json;
 
-import io.tidewater.api.schema.Schema;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.schema.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,8 @@ public final class JsonNewColumns {
     private JsonNewColumns() {}
 
     public static void find(InputStream in, Schema table, int frameBytes, NewColumns columns) throws IOException {
-        JsonInput input = new JsonInput(JsonInput.parserOf(in, table, Math.min(frameBytes, JsonInput.MOST_FRAME_BYTES), _ -> {}));
+        JsonInput input =
+                new JsonInput(JsonInput.parserOf(in, table, Math.min(frameBytes, JsonInput.MOST_FRAME_BYTES), _ -> {}));
         try {
             boolean more = true;
             while (more) {

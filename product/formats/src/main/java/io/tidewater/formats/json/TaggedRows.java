@@ -1,10 +1,9 @@
 package io.tidewater.formats.json;
 
-import io.tidewater.api.rows.NewColumns;
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.rows.Times;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,24 +57,24 @@ public final class TaggedRows {
     }
 
     /** The columns that the rows have and the schema lacks. */
-public static Optional<Schema> newColumns(byte[] bytes, Schema schema, int limitBytes) {
-var columns = new NewColumns(schema);
-try (JsonParser parser = JsonInput.FACTORY.createParser(bytes)) {
-var rows = new TaggedRows(parser, schema, limitBytes);
-boolean array = parser.nextToken() == JsonToken.START_ARRAY;
-while (array && parser.nextToken() != JsonToken.END_ARRAY) {
-rows.ofRow.reset();
-rows.unreadable = null;
-Object row = rows.read(0);
-columns.see(rows.unreadable == null ? row : null);
-}
-} catch (IOException e) {
-throw JsonInput.invalid(e);
-}
-return columns.result();
-}
+    public static Optional<Schema> newColumns(byte[] bytes, Schema schema, int limitBytes) {
+        var columns = new NewColumns(schema);
+        try (JsonParser parser = JsonInput.FACTORY.createParser(bytes)) {
+            var rows = new TaggedRows(parser, schema, limitBytes);
+            boolean array = parser.nextToken() == JsonToken.START_ARRAY;
+            while (array && parser.nextToken() != JsonToken.END_ARRAY) {
+                rows.ofRow.reset();
+                rows.unreadable = null;
+                Object row = rows.read(0);
+                columns.see(rows.unreadable == null ? row : null);
+            }
+        } catch (IOException e) {
+            throw JsonInput.invalid(e);
+        }
+        return columns.result();
+    }
 
-/** One value on its own. */
+    /** One value on its own. */
     public static @Nullable Object value(String json) throws IOException {
         try (JsonParser parser = JsonInput.FACTORY.createParser(json)) {
             parser.nextToken();

@@ -1,6 +1,5 @@
 package io.tidewater.lake.compat;
 
-import java.util.function.IntPredicate;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -86,10 +86,12 @@ public final class FileSchemas {
     /** Maintenance writes again each file whose schema id is below this: it is misread, or holds dropped values. */
     public static int oldestThatServes(TableDefinition table) {
         return oldestThatServes(table, table.rules().gaining()::waitsWith);
-}
+    }
 
-private static int oldestThatServes(TableDefinition table, IntPredicate passedOver) {
-int changed = FieldChange.lastIn(table, passedOver,
+    private static int oldestThatServes(TableDefinition table, IntPredicate passedOver) {
+        int changed = FieldChange.lastIn(
+                table,
+                passedOver,
                 change -> change.to() == null || isMisread(change, change.to().type()));
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }

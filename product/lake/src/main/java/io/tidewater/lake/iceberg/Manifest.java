@@ -29,6 +29,8 @@ public record Manifest(
         FRESH(".fresh.avro"),
         /** Holds the files that may still be compacted. Every round rewrites it. */
         WORKING(".working.avro"),
+        /** Holds small files that the working manifest had no room for, until more of their partitions' have gathered. */
+        SHELF(".shelf.avro"),
         /** Left alone, with its files, until the schema changes. */
         SETTLED(".settled.avro");
 

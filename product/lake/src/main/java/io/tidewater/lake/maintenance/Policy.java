@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,9 @@ public final class Policy {
     public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
-        return merges >= period * table.tablets() || countFresh(ofBusiestSpec(manifests)) >= period;
+        return merges >= period * table.tablets()
+                || !Shelves.toFold(manifests).isEmpty()
+                || countFresh(ofBusiestSpec(manifests)) >= period;
     }
 
     /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
@@ -91,8 +94,16 @@ public final class Policy {
         return count;
     }
 
-    /** The working manifest, the oldest fresh ones that fit in a round, and one with outdated files if those have none. */
+    /** {@link Shelves} that are due, or else the working manifest, the oldest fresh ones that fit in a round, and one with outdated files if those have none. */
     static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all) {
+        List<Manifest> shelves = Shelves.toFold(all);
+        if (!shelves.isEmpty()) {
+            return Stream.concat(
+                            shelves.stream()
+                                    .limit(Math.max(2, countWithin(2 * WORKING_MANIFEST_BYTES, table, shelves))),
+                            all.stream().filter(manifest -> manifest.files() == 0))
+                    .toList();
+        }
         List<Manifest> outdated = StaleManifests.withOutdatedFiles(all, table);
         List<Manifest> busiest = ofBusiestSpec(all);
         List<Manifest> manifests = outdated.isEmpty() || countFresh(busiest) >= MIN_COMMITS_PER_ROUND
@@ -188,7 +199,7 @@ public final class Policy {
 
     /**
      * The files to move out of a working manifest that has grown too long, so that the cost of a round does not grow
-     * with the table: large files first, then the oldest, until it is half full.
+     * with the table: large files first, then the oldest, until it is half full. The small ones go to {@link Shelves}.
      */
     static List<DataFile> filesToSettle(List<DataFile> files, int filesPerManifest) {
         if (files.size() <= filesPerManifest) {
@@ -208,7 +219,7 @@ public final class Policy {
         return (int) Math.max(1, WORKING_MANIFEST_BYTES * entries / Math.max(1, bytesOf(table, like)));
     }
 
-    private static boolean isSmall(DataFile file) {
+    static boolean isSmall(DataFile file) {
         return file.fileSizeInBytes() < SMALL_BYTES && file.recordCount() < SMALL_ROWS;
     }
 

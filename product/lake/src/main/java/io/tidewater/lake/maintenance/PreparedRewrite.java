@@ -42,7 +42,10 @@ public record PreparedRewrite(
     /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
     public Version finish(Commit commit, TableDefinition table) {
         List<Manifest> kept = keptOf(commit);
-        return commit.finish(!applyTo(commit, table) || more || Policy.isDue(table, kept, 0));
+        return commit.finish(!applyTo(commit, table)
+                || more
+                || Policy.isDue(table, kept, 0)
+                || !Shelves.toFold(commit.manifests()).isEmpty());
     }
 
     private List<Manifest> keptOf(Commit commit) {

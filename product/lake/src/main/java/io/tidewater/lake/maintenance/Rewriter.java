@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -151,13 +152,17 @@ public final class Rewriter {
             working.removeAll(new HashSet<>(compacted.unfit()));
             working.addAll(added);
             int perManifest = Policy.filesPerManifest(table, folded);
+            boolean ofShelves = !folded.isEmpty() && folded.getFirst().is(Kind.SHELF);
             // Files that are waiting for the next round must not be settled before it.
-            List<DataFile> settled = compacted.more() ? List.of() : Policy.filesToSettle(working, perManifest);
-            working.removeAll(new HashSet<>(settled));
+            List<DataFile> leaving = ofShelves
+                    ? List.copyOf(working)
+                    : compacted.more() ? List.of() : Policy.filesToSettle(working, perManifest);
+            working.removeAll(new HashSet<>(leaving));
 
             Entries all = entries.followedBy(compactedEntries);
-            for (List<DataFile> part : evenly(settled, perManifest)) {
-                write(all, part, List.of(), Kind.SETTLED, oldestSchemaOf(part));
+            for (Shelves.Shelf shelf :
+                    ofShelves ? shelvedAgain(leaving, perManifest, compacted.more()) : placesOf(leaving, perManifest)) {
+                write(all, shelf.files(), List.of(), shelf.kind(), oldestSchemaOf(shelf.files()), shelf.stem());
             }
             if (!compacted.unfit().isEmpty()) {
                 // Named as if they were renewed, so that no round tries again before the schema next changes.
@@ -188,7 +193,27 @@ public final class Rewriter {
                     Amount.of(added),
                     replaced,
                     tidied,
-                    compacted.more());
+                    // Shelves may have taken the turn of a round that was due for another reason.
+                    compacted.more() || ofShelves);
+        }
+
+        private List<Shelves.Shelf> placesOf(List<DataFile> leaving, int perManifest) {
+            Map<Boolean, List<DataFile>> bySmall = leaving.stream().collect(Collectors.partitioningBy(Policy::isSmall));
+            return Stream.concat(
+                            evenly(bySmall.getOrDefault(false, List.of()), perManifest).stream()
+                                    .map(part -> new Shelves.Shelf(Kind.SETTLED, "", part)),
+                            Shelves.of(spec, bySmall.getOrDefault(true, List.of()), perManifest, null).stream())
+                    .toList();
+        }
+
+        /** With {@code more} to join, they stay on two shelves of their name, and so stay due. */
+        private List<Shelves.Shelf> shelvedAgain(List<DataFile> files, int perManifest, boolean more) {
+            String stem = Shelves.stemOf(folded.getFirst());
+            return more
+                    ? evenly(files, Math.ceilDiv(files.size(), 2)).stream()
+                            .map(part -> new Shelves.Shelf(Kind.SHELF, stem, part))
+                            .toList()
+                    : Shelves.of(spec, files, perManifest, stem);
         }
 
         private int oldestSchemaOf(List<DataFile> files) {
@@ -196,6 +221,11 @@ public final class Rewriter {
         }
 
         private void write(Entries all, List<DataFile> live, List<DataFile> removed, Kind kind, int fileSchemaId) {
+            write(all, live, removed, kind, fileSchemaId, "");
+        }
+
+        private void write(
+                Entries all, List<DataFile> live, List<DataFile> removed, Kind kind, int fileSchemaId, String stem) {
             Set<String> kept = locationsOf(live);
             Set<String> gone = locationsOf(removed);
             Entries chosen = all.filter(file -> kept.contains(file.location()) || gone.contains(file.location()));
@@ -204,7 +234,7 @@ public final class Rewriter {
                     file -> gone.contains(file.location())
                             ? ManifestEntry.replaced(file, snapshotId)
                             : liveEntryOf(file));
-            written.add(manifests.write(spec, entries, kind, fileSchemaId, keyPrefix + written.size()));
+            written.add(manifests.write(spec, entries, kind, fileSchemaId, keyPrefix + written.size() + stem));
         }
 
         private ManifestEntry liveEntryOf(DataFile file) {

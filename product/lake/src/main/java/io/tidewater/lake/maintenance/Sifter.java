@@ -53,10 +53,11 @@ public final class Sifter {
         DROP_ALL
     }
 
-    private record Sort(int specId, Kind kind) {
+    private record Sort(int specId, String shelf, Kind kind) {
         static Sort of(Manifest manifest) {
             return new Sort(
                     manifest.partitionSpecId(),
+                    Shelves.stemOf(manifest),
                     Arrays.stream(Kind.values())
                             .filter(manifest::is)
                             .findFirst()
@@ -347,8 +348,12 @@ public final class Sifter {
             private void write(
                     Iterator<ManifestEntry> entries, Kind kind, int oldestSchema, List<Lake.Upload> uploads) {
                 if (entries.hasNext()) {
-                    Manifests.Written written =
-                            manifests.write(ownSpec, entries, kind, oldestSchema, stem + "_" + uploads.size());
+                    Manifests.Written written = manifests.write(
+                            ownSpec,
+                            entries,
+                            kind,
+                            oldestSchema,
+                            stem + "_" + uploads.size() + (kind == Kind.SHELF ? sort.shelf : ""));
                     newManifests.add(written.manifest());
                     stored.add(written.upload().key());
                     uploads.add(written.upload());

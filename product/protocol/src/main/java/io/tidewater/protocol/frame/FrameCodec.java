@@ -163,7 +163,13 @@ public final class FrameCodec {
             return new Frame.Request(
                     request.id(),
                     new Call.ConvertRows(
-                            call.table(), call.schema(), call.tagged(), call.setAside(), call.unrounded(), rows, call.findColumns()));
+                            call.table(),
+                            call.schema(),
+                            call.tagged(),
+                            call.setAside(),
+                            call.unrounded(),
+                            rows,
+                            call.findColumns()));
         }
         return new Frame.Invalid(
                 request.id(),
@@ -174,7 +180,8 @@ public final class FrameCodec {
     private static Reply withRows(Reply reply, byte[] rows) {
         return reply instanceof Reply.Scanned scanned
                 ? new Reply.Scanned(scanned.tableId(), scanned.resume(), rows)
-                : new Reply.Converted(((Reply.Converted) reply).rejected(), rows, ((Reply.Converted) reply).newColumns());
+                : new Reply.Converted(
+                        ((Reply.Converted) reply).rejected(), rows, ((Reply.Converted) reply).newColumns());
     }
 
     private void encodeWithRows(Frame.Answer answer, byte[] rows, Consumer<byte[]> out) {

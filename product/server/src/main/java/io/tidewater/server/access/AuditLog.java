@@ -29,16 +29,23 @@ public final class AuditLog {
     /** Gives the future of {@code send}, which may also refuse by throwing. */
     public static <F extends CompletableFuture<? extends Reply>> F around(Call<?> call, Grant grant, Supplier<F> send) {
         if (call instanceof Call.BringColumns bring) {
-// A writer asks about every batch with an unknown column, so only what may have changed the table is logged.
-F reply = send.get();
-var _ = reply.thenAccept(answer -> {
-if (answer instanceof Reply.Table table && table.definition().rules().gaining().on() && table.definition().schemaId() > bring.schemaId()) {
-LOG.info("{} brought {} the columns {}", grant.bearer(), bring.table(), oneLine(bring.columns().toString()));
-}
-});
-return reply;
-}
-if (!isLogged(call)) {
+            // A writer asks about every batch with an unknown column, so only what may have changed the table is
+            // logged.
+            F reply = send.get();
+            var _ = reply.thenAccept(answer -> {
+                if (answer instanceof Reply.Table table
+                        && table.definition().rules().gaining().on()
+                        && table.definition().schemaId() > bring.schemaId()) {
+                    LOG.info(
+                            "{} brought {} the columns {}",
+                            grant.bearer(),
+                            bring.table(),
+                            oneLine(bring.columns().toString()));
+                }
+            });
+            return reply;
+        }
+        if (!isLogged(call)) {
             return send.get();
         }
         String asked = oneLine(Wire.JSON.valueToTree(call).toString());

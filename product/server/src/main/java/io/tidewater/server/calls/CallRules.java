@@ -92,10 +92,10 @@ public final class CallRules {
                 text("change", change.change().toString(), MAX_CHANGE_TEXT);
             }
             case Call.BringColumns bring -> {
-tableId(bring.tableId());
-schema(bring.columns());
-}
-case Call.ListTables list -> {
+                tableId(bring.tableId());
+                schema(bring.columns());
+            }
+            case Call.ListTables list -> {
                 within("position", list.position(), 0, HashSpace.SIZE - 1);
                 within("limit", list.limit(), 1, MAX_PAGE);
                 text("namespace", list.namespace(), MAX_SHORT_TEXT);

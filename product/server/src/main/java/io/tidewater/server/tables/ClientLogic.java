@@ -2,24 +2,24 @@ package io.tidewater.server.tables;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.wire.Call;
-import io.tidewater.formats.RowFormats;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
+import io.tidewater.formats.RowFormats;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Requester;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** The Java client's own logic, run for the life of one request with the rights of its sender. */
 public record ClientLogic(Gateway gateway, Scheduler scheduler) {
@@ -54,27 +54,35 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
     }
 
     /**
-* Sends rows in the last schema of {@code known}, and if they have other columns, once more in a schema that has them. It blocks.
-*
-* @param bulk calls {@code send}, since rows are decoded on the thread that sends them
-*/
-<T> T sendRows(Exchange exchange, TableDefinition known, byte[] rows, Executor bulk, Function<TableDefinition, CompletableFuture<T>> send) {
-Function<TableDefinition, T> sendIn = table -> exchange.await(exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
-try {
-return sendIn.apply(known);
-} catch (TidewaterException refused) {
-if (refused.code() != ErrorCode.BAD_ROWS) {
-throw refused;
-}
-return exchange.await(CompletableFuture.supplyAsync(() -> RowFormats.newColumns(formatOf(exchange), rows, known.schema()), bulk))
-.map(columns -> exchange.await(caller(exchange).call(new Call.BringColumns(known, columns))).definition())
-.filter(later -> later.schemaId() > known.schemaId())
-.map(sendIn)
-.orElseThrow(() -> refused);
-}
-}
+     * Sends rows in the last schema of {@code known}, and if they have other columns, once more in a schema that has them. It blocks.
+     *
+     * @param bulk calls {@code send}, since rows are decoded on the thread that sends them
+     */
+    <T> T sendRows(
+            Exchange exchange,
+            TableDefinition known,
+            byte[] rows,
+            Executor bulk,
+            Function<TableDefinition, CompletableFuture<T>> send) {
+        Function<TableDefinition, T> sendIn = table -> exchange.await(
+                exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
+        try {
+            return sendIn.apply(known);
+        } catch (TidewaterException refused) {
+            if (refused.code() != ErrorCode.BAD_ROWS) {
+                throw refused;
+            }
+            return exchange.await(CompletableFuture.supplyAsync(
+                            () -> RowFormats.newColumns(formatOf(exchange), rows, known.schema()), bulk))
+                    .map(columns -> exchange.await(caller(exchange).call(new Call.BringColumns(known, columns)))
+                            .definition())
+                    .filter(later -> later.schemaId() > known.schemaId())
+                    .map(sendIn)
+                    .orElseThrow(() -> refused);
+        }
+    }
 
-static RowFormat formatOf(Exchange exchange) {
+    static RowFormat formatOf(Exchange exchange) {
         return exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL;
     }
 }

@@ -2,7 +2,6 @@ package io.tidewater.server.tables;
 
 import static io.tidewater.server.http.Handler.waiting;
 
-import java.util.function.Function;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -17,8 +16,8 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +98,15 @@ public final class StreamsApi {
                 given.text("cursor").orElse(null),
                 ClientLogic.formatOf(exchange),
                 rows);
-        return Answer.json(client.sendRows(exchange, writer.orElseThrow().view(table), rows, bulk, in -> client.caller(exchange).call(append.apply(in))));
-}
+        return Answer.json(client.sendRows(
+                exchange,
+                writer.orElseThrow().view(table),
+                rows,
+                bulk,
+                in -> client.caller(exchange).call(append.apply(in))));
+    }
 
-private Answer delete(Exchange exchange) {
+    private Answer delete(Exchange exchange) {
         Parameters given = exchange.parameters().only();
         return Answer.json(exchange.await(client.streams(exchange).delete(given.table(), given.path("stream"))));
     }

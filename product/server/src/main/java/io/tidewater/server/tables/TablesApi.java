@@ -47,7 +47,7 @@ public final class TablesApi {
             @Nullable String renameColumn,
             @Nullable String dropColumn,
             @Nullable Boolean allowReplace,
-@Nullable Boolean gainColumns,
+            @Nullable Boolean gainColumns,
             @Nullable String type,
             @Nullable String to,
             boolean dryRun) {
@@ -63,11 +63,11 @@ public final class TablesApi {
             if (allowReplace != null) {
                 changes.add(new DefinitionChange.AllowReplace(allowReplace));
             }
-            
+
             if (gainColumns != null) {
-changes.add(new DefinitionChange.GainColumns(gainColumns));
-}
-return changes;
+                changes.add(new DefinitionChange.GainColumns(gainColumns));
+            }
+            return changes;
         }
     }
 

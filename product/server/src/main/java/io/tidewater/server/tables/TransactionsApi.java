@@ -2,7 +2,6 @@ package io.tidewater.server.tables;
 
 import static io.tidewater.server.http.Handler.waiting;
 
-import java.util.function.Function;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -19,9 +18,8 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that open, commit, list and delete transactions, and stage their parts. */
@@ -83,14 +81,20 @@ public final class TransactionsApi {
                         "a commit needs the query parameter handle, as opening the transaction gave it")));
         var handle = CommitHandle.parse(writer.right());
         byte[] rows = exchange.takeBody();
-Optional<String> replace = given.text("replace");
-if (replace.isPresent()) {
-TableDefinition table = writer.view(client.describe(exchange));
-Function<TableDefinition, TransactionWriter> holder = in -> client.transactions(exchange).resume(in, given.path("name"), handle);
-Part part = client.sendRows(exchange, table, rows, bulk, in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows));
-exchange.await(holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), replace.get()));
-return committed(handle, writer);
-}
+        Optional<String> replace = given.text("replace");
+        if (replace.isPresent()) {
+            TableDefinition table = writer.view(client.describe(exchange));
+            Function<TableDefinition, TransactionWriter> holder =
+                    in -> client.transactions(exchange).resume(in, given.path("name"), handle);
+            Part part = client.sendRows(
+                    exchange,
+                    table,
+                    rows,
+                    bulk,
+                    in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows));
+            exchange.await(holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), replace.get()));
+            return committed(handle, writer);
+        }
         Function<TableDefinition, Call.Append> commit = in -> Transactions.smallCommit(
                 given.table(),
                 given.path("name"),
@@ -99,7 +103,12 @@ return committed(handle, writer);
                 in.schemaId(),
                 ClientLogic.formatOf(exchange),
                 rows);
-        client.sendRows(exchange, writer.view(client.describe(exchange)), rows, bulk, in -> client.caller(exchange).call(commit.apply(in)));
+        client.sendRows(
+                exchange,
+                writer.view(client.describe(exchange)),
+                rows,
+                bulk,
+                in -> client.caller(exchange).call(commit.apply(in)));
         return committed(handle, writer);
     }
 
@@ -111,7 +120,7 @@ return committed(handle, writer);
         List<Part> parts = body.parts().stream().map(Part::parse).toList();
         TableDefinition table = client.describe(exchange);
         exchange.await(client.transactions(exchange)
-                .resume(table.upTo(writer.schemaIdIn(table)), given.path("name"), handle)
+                .resume(writer.view(table), given.path("name"), handle)
                 .commit(body.cursor(), parts, body.replace()));
         return committed(handle, writer);
     }
@@ -120,7 +129,12 @@ return committed(handle, writer);
         exchange.parameters().only();
         byte[] rows = exchange.takeBody();
         TableDefinition table = client.describe(exchange);
-        Part part = client.sendRows(exchange, table, rows, bulk, in -> client.transactions(exchange).stage(in, ClientLogic.formatOf(exchange), rows));
+        Part part = client.sendRows(
+                exchange,
+                table,
+                rows,
+                bulk,
+                in -> client.transactions(exchange).stage(in, ClientLogic.formatOf(exchange), rows));
         return Answer.json(new Staged(part.toString()));
     }
 

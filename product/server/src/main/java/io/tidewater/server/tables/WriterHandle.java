@@ -25,11 +25,11 @@ record WriterHandle(String right, int schemaId) {
     }
 
     /** With the schema in which its rows are read as the last. */
-TableDefinition view(TableDefinition table) {
-return table.upTo(table.history().lastWithNamesOf(schemaId));
-}
+    TableDefinition view(TableDefinition table) {
+        return table.upTo(table.history().lastWithNamesOf(schemaId));
+    }
 
-@Override
+    @Override
     public String toString() {
         return schemaId == 0 ? right : right + ".s" + schemaId;
     }

@@ -3,19 +3,19 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.wire.Reply;
-import java.time.Duration;
-import java.util.stream.IntStream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -89,52 +89,54 @@ class ColumnChangesTest {
     }
 
     @Test
-void aLateCopyDoesNotTurnGainingOnAgain() {
-var on = new Call.ChangeTable(story.tablet(0).definition(), new DefinitionChange.GainColumns(true), false);
-send(on);
-change(new DefinitionChange.GainColumns(false));
+    void aLateCopyDoesNotTurnGainingOnAgain() {
+        var on = new Call.ChangeTable(story.tablet(0).definition(), new DefinitionChange.GainColumns(true), false);
+        send(on);
+        change(new DefinitionChange.GainColumns(false));
 
-assertThat(refusalOf(story.client.router().call(on))).isEqualTo(ErrorCode.SCHEMA_CONFLICT);
-assertThat(story.await(bring("x")).definition().schemaId()).isZero();
-}
+        assertThat(refusalOf(story.client.router().call(on))).isEqualTo(ErrorCode.SCHEMA_CONFLICT);
+        assertThat(story.await(bring("x")).definition().schemaId()).isZero();
+    }
 
-@Test
-void writersPastTheRateWaitAndShareASchemaThoughTheHomeRestarts() {
-change(new DefinitionChange.GainColumns(true));
-IntStream.range(0, 10).forEach(n -> story.await(bring("early" + n)));
-var late = IntStream.range(0, 30).mapToObj(n -> bring("late" + n % 20)).toList();
-story.pass(1);
-assertThat(late).noneMatch(CompletableFuture::isDone);
+    @Test
+    void writersPastTheRateWaitAndShareASchemaThoughTheHomeRestarts() {
+        change(new DefinitionChange.GainColumns(true));
+        IntStream.range(0, 10).forEach(n -> story.await(bring("early" + n)));
+        var late = IntStream.range(0, 30).mapToObj(n -> bring("late" + n % 20)).toList();
+        story.pass(1);
+        assertThat(late).noneMatch(CompletableFuture::isDone);
 
-late.forEach(story::await);
-assertThat(story.tablet(1).definition().schemaId()).isEqualTo(11);
+        late.forEach(story::await);
+        assertThat(story.tablet(1).definition().schemaId()).isEqualTo(11);
 
-var last = bring("last");
-story.pass(1);
-story.restartOwner();
-assertThat(story.await(last).definition().schema().size()).isEqualTo(33);
-story.write(3);
-assertThat(story.rows()).isEqualTo(3);
-}
+        var last = bring("last");
+        story.pass(1);
+        story.restartOwner();
+        assertThat(story.await(last).definition().schema().size()).isEqualTo(33);
+        story.write(3);
+        assertThat(story.rows()).isEqualTo(3);
+    }
 
-@Test
-void aPauseEndsByItself() {
-change(new DefinitionChange.GainColumns(true));
-List.of("x", "y").forEach(name -> story.await(bring(name)));
-story.restartOwner();
-story.pass(70);
-assertThat(story.tablet(0).definition().rules().gaining().waitsWith(2)).isTrue();
+    @Test
+    void aPauseEndsByItself() {
+        change(new DefinitionChange.GainColumns(true));
+        List.of("x", "y").forEach(name -> story.await(bring(name)));
+        story.restartOwner();
+        story.pass(70);
+        assertThat(story.tablet(0).definition().rules().gaining().waitsWith(2)).isTrue();
 
-story.cluster.machines().forEach(machine -> machine.setClockError(Duration.ofHours(1)));
+        story.cluster.machines().forEach(machine -> machine.setClockError(Duration.ofHours(1)));
 
-story.until(() -> !story.tablet(0).definition().rules().gaining().waitsWith(2));
-}
+        story.until(() -> !story.tablet(0).definition().rules().gaining().waitsWith(2));
+    }
 
-private CompletableFuture<Reply.Table> bring(String column) {
-return story.client.router().call(new Call.BringColumns(story.tablet(0).definition().upTo(0), Schema.parse(column + " long")));
-}
+    private CompletableFuture<Reply.Table> bring(String column) {
+        return story.client
+                .router()
+                .call(new Call.BringColumns(story.tablet(0).definition().upTo(0), Schema.parse(column + " long")));
+    }
 
-private TableDefinition change(DefinitionChange change) {
+    private TableDefinition change(DefinitionChange change) {
         return story.await(story.client.change(ORDERS, change)).definition();
     }
 

@@ -8,16 +8,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link TableRules} as they are stored. A table that has never had any stores none. */
-public record SavedRules(int revision, List<SavedPartitioning> partitionings, boolean writersMayReplace, @Nullable SavedGaining gaining) {
-public record SavedGaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
-static @Nullable SavedGaining of(Gaining now) {
-return now.equals(Gaining.NEVER) ? null : new SavedGaining(now.on(), now.firstWaiting(), now.lastWaiting(), now.pausedAtMillis(), now.pauseMillis());
-}
+public record SavedRules(
+        int revision,
+        List<SavedPartitioning> partitionings,
+        boolean writersMayReplace,
+        @Nullable SavedGaining gaining) {
+    public record SavedGaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
+        static @Nullable SavedGaining of(Gaining now) {
+            return now.equals(Gaining.NEVER)
+                    ? null
+                    : new SavedGaining(
+                            now.on(), now.firstWaiting(), now.lastWaiting(), now.pausedAtMillis(), now.pauseMillis());
+        }
 
-static Gaining restore(@Nullable SavedGaining saved) {
-return saved == null ? Gaining.NEVER : new Gaining(saved.on, saved.firstWaiting, saved.lastWaiting, saved.pausedAtMillis, saved.pauseMillis);
-}
-}
+        static Gaining restore(@Nullable SavedGaining saved) {
+            return saved == null
+                    ? Gaining.NEVER
+                    : new Gaining(
+                            saved.on, saved.firstWaiting, saved.lastWaiting, saved.pausedAtMillis, saved.pauseMillis);
+        }
+    }
 
     public record SavedPartitionTerm(int fieldId, String transform) {}
 
@@ -46,7 +56,9 @@ return saved == null ? Gaining.NEVER : new Gaining(saved.on, saved.firstWaiting,
                         rules.revision(),
                         rules.partitionings().stream()
                                 .map(SavedPartitioning::of)
-                                .toList(), rules.writersMayReplace(), SavedGaining.of(rules.gaining()));
+                                .toList(),
+                        rules.writersMayReplace(),
+                        SavedGaining.of(rules.gaining()));
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -56,6 +68,8 @@ return saved == null ? Gaining.NEVER : new Gaining(saved.on, saved.firstWaiting,
                         saved.revision,
                         saved.partitionings.stream()
                                 .map(SavedPartitioning::restore)
-                                .toList(), saved.writersMayReplace, SavedGaining.restore(saved.gaining));
+                                .toList(),
+                        saved.writersMayReplace,
+                        SavedGaining.restore(saved.gaining));
     }
 }
