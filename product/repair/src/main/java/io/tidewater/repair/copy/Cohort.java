@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,19 +90,21 @@ final class Cohort {
     CompletableFuture<List<TableImage>> read() {
         return readLogs().thenCompose(first -> {
             if (pending.values().stream().allMatch(tablets -> tablets == 1)) {
-                settle(first, first);
+                settle(first, first, this::isLasting);
             }
-            return readRest();
+            return pending.isEmpty() ? Futures.completed(images) : readLogs().thenCompose(homes -> readRest(homes, true));
         });
     }
 
-    private CompletableFuture<List<TableImage>> readRest() {
-        if (pending.isEmpty()) {
-            return Futures.completed(images);
-        }
-        return readLogs()
-                .thenCompose(homes -> readLogs().thenAccept(others -> settle(homes, others)))
-                .thenCompose(_ -> readRest());
+    /**
+     * A trim can take merges from under a slow reader, so each reading is tried with the next. Only every other pair counts
+     * its misfits, since a second sight of one proves nothing unless its home was read after the first.
+     */
+    private CompletableFuture<List<TableImage>> readRest(Map<TabletRef, Seen> homes, boolean countsMisfits) {
+        return readLogs().thenCompose(others -> {
+            settle(homes, others, found -> countsMisfits && isLasting(found));
+            return pending.isEmpty() ? Futures.completed(images) : readRest(others, !countsMisfits);
+        });
     }
 
     /** The pending tables' tablets, by table and index, each as of some moment after this call. */
@@ -182,20 +185,20 @@ final class Cohort {
         return new TabletRef(table, null, index);
     }
 
-    private void settle(Map<TabletRef, Seen> homes, Map<TabletRef, Seen> others) {
+    private void settle(Map<TabletRef, Seen> homes, Map<TabletRef, Seen> others, Predicate<List<Misfit>> lasting) {
         for (var table : List.copyOf(pending.entrySet())) {
             TableName name = table.getKey();
             Seen first = homes.get(placeOf(name, 0));
             if (first != null && first.definition.tablets() > table.getValue()) {
                 pending.put(name, first.definition.tablets());
-            } else if (first == null ? isGone(name, table.getValue(), others) : isRead(first, others)) {
+            } else if (first == null ? isGone(name, table.getValue(), others, lasting) : isRead(first, others, lasting)) {
                 pending.remove(name);
             }
         }
     }
 
     /** A home is the first of a table's tablets to be made, and the last to be removed. */
-    private boolean isGone(TableName name, int tablets, Map<TabletRef, Seen> others) {
+    private boolean isGone(TableName name, int tablets, Map<TabletRef, Seen> others, Predicate<List<Misfit>> lasting) {
         List<Misfit> homeless = IntStream.range(0, tablets)
                 .mapToObj(index -> others.get(placeOf(name, index)))
                 .filter(Objects::nonNull)
@@ -205,7 +208,7 @@ final class Cohort {
         if (homeless.isEmpty()) {
             return true;
         }
-        if (!isLasting(homeless)) {
+        if (!lasting.test(homeless)) {
             return false;
         }
         losses.accept(new Loss(
@@ -214,7 +217,7 @@ final class Cohort {
         return true;
     }
 
-    private boolean isRead(Seen first, Map<TabletRef, Seen> others) {
+    private boolean isRead(Seen first, Map<TabletRef, Seen> others, Predicate<List<Misfit>> lasting) {
         Home home = Objects.requireNonNull(first.home);
         if (home.dropped()) {
             return true;
@@ -246,7 +249,7 @@ final class Cohort {
             }
             tablets.add(fitted);
         }
-        if (!found.isEmpty() && !isLasting(found)) {
+        if (!found.isEmpty() && !lasting.test(found)) {
             return false;
         }
         images.add(new TableImage(table, home.base(), tablets));
