@@ -89,10 +89,11 @@ final class Cohort {
     /** The tables that still exist. */
     CompletableFuture<List<TableImage>> read() {
         return readLogs().thenCompose(first -> {
-            if (pending.values().stream().allMatch(tablets -> tablets == 1)) {
-                settle(first, first, this::isLasting);
-            }
-            return pending.isEmpty() ? Futures.completed(images) : readLogs().thenCompose(homes -> readRest(homes, true));
+            // A seal comes well before its version, so logs that were read together mostly fit.
+            settle(first, first, _ -> false);
+            return pending.isEmpty()
+                    ? Futures.completed(images)
+                    : readLogs().thenCompose(homes -> readRest(homes, true));
         });
     }
 
@@ -191,7 +192,9 @@ final class Cohort {
             Seen first = homes.get(placeOf(name, 0));
             if (first != null && first.definition.tablets() > table.getValue()) {
                 pending.put(name, first.definition.tablets());
-            } else if (first == null ? isGone(name, table.getValue(), others, lasting) : isRead(first, others, lasting)) {
+            } else if (first == null
+                    ? isGone(name, table.getValue(), others, lasting)
+                    : isRead(first, others, lasting)) {
                 pending.remove(name);
             }
         }

@@ -8,6 +8,7 @@ import io.tidewater.simulator.run.Backups;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,35 @@ class BackupTest {
                 }
                 story.checkpoint();
                 requests.lift();
+            }
+
+            assertThat(backedUp).isCompleted();
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aBusyTableWhoseHomeIsReadLastDoesNotStarveABackup() {
+        var untrimmed = Settings.builder().shards(4).shardsPerNode(0).packInterval(Duration.ofHours(1));
+        try (var story = new Story(untrimmed, TABLETS)) {
+            var backups = Backups.calm(story.cluster);
+            var slow = new Host(story.world, "backup");
+            String home = story.manifest().folder().log();
+            CompletableFuture<?> backedUp = backups.backUp(slow);
+
+            for (int round = 0; round < 100 && !backedUp.isDone(); round++) {
+                var listings = story.hold(request ->
+                        request.sender().equals(slow) && request.key().equals(home));
+                for (int checkpoints = 0; checkpoints < 3; checkpoints++) {
+                    var others = story.hold(request ->
+                            request.sender().equals(slow) && !request.key().equals(home));
+                    for (int tablet = 0; tablet < TABLETS; tablet++) {
+                        story.writeTo(tablet, 1);
+                    }
+                    story.checkpoint();
+                    others.lift();
+                }
+                listings.lift();
             }
 
             assertThat(backedUp).isCompleted();
