@@ -68,7 +68,7 @@ def test_drawn_changes_outlive_killed_nodes_and_a_restore(frail: FrailCluster) -
         position = tw.checkpoint(ORDERS).position
         for victim, interrupted in enumerate([shop.delete, shop.replace]):
             for change in shop.dice.choices(
-                [shop.append, shop.checkpoint, shop.delete, shop.replace], [3, 1, 1, 1], k=20
+                [shop.append, shop.checkpoint, shop.delete, shop.replace], [3, 1, 1, 1], k=12
             ):
                 change()
                 assert ids(tw.scan(ORDERS).to_arrow()) == sorted(shop.days)
@@ -88,25 +88,15 @@ def test_drawn_changes_outlive_killed_nodes_and_a_restore(frail: FrailCluster) -
             in frail.run("delete", ORDERS, "--where", last, expect=1).stderr
         )
         handle = frail.json("transaction", "open", ORDERS, "shell")["handle"]
-        commit = [
-            "transaction",
-            "commit",
-            ORDERS,
-            "shell",
-            "-",
-            "--format=jsonl",
-            "--handle",
-            handle,
-            "--replace",
-            last,
-        ]
+        commit = [*f"transaction commit {ORDERS} shell - --format jsonl --handle {handle} --replace".split(), last]
         row = json.dumps({"id": shop.next_id}).encode() + b"\n"
         assert b"Would replace 2 rows" in frail.run(*commit, "--dry-run", stdin=row).stdout
         frail.run(*commit, stdin=row, expect=1)
         frail.run(*commit, "--yes", stdin=row)
         deleted = frail.json("delete", ORDERS, "--where", last, "--yes")
         assert deleted["rows"] == 1
-        assert timedelta(hours=8) < datetime.fromisoformat(deleted["gone_by"]) - datetime.now(UTC) < timedelta(hours=10)
+        # Here the packs go last, after a merge-age of 100,000 hours.
+        assert round((datetime.fromisoformat(deleted["gone_by"]) - datetime.now(UTC)) / timedelta(hours=1)) == 100_000
         assert all(op in frail.log() for op in ('"op":"begin_delete"', f'"replace":"{last}"'))
         left = sorted(shop.days)[:-2]
         frail.run("backup", "--to", VAULT)

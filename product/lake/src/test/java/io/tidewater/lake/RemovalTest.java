@@ -16,6 +16,7 @@ import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.StampSet;
 import io.tidewater.core.port.TableChange;
+import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.history.Replacements;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,8 +67,9 @@ class RemovalTest {
             if (step % 20 == 19) {
                 assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(table.rows());
                 assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
-                assertThat(table.lake.audit(table.base.metadataKey()).problems())
-                        .isEmpty();
+                Audit audit = table.lake.audit(table.base.metadataKey());
+                assertThat(audit.problems()).isEmpty();
+                assertThat(audit.rows() + audit.removedRows()).isEqualTo(nextId);
             }
         }
     }

@@ -10,4 +10,9 @@ import java.util.SortedMap;
  * @param problems one sentence for each; empty if the table is sound
  */
 public record Audit(
-        long rows, int files, long bytes, SortedMap<Integer, Long> generationsByTablet, List<String> problems) {}
+        long rows,
+        long removedRows,
+        int files,
+        long bytes,
+        SortedMap<Integer, Long> generationsByTablet,
+        List<String> problems) {}

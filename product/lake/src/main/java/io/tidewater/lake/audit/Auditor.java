@@ -37,6 +37,7 @@ public final class Auditor {
     private final Set<String> seenFiles = new HashSet<>();
     private SortedMap<Integer, Long> generations = new TreeMap<>();
     private long rows;
+    private long removedRows;
     private int files;
     private long bytes;
 
@@ -53,7 +54,12 @@ public final class Auditor {
                 _ -> UNKNOWN_BYTES,
                 (key, json) -> auditor.check(Metadata.parse(key, json)));
         return new Audit(
-                auditor.rows, auditor.files, auditor.bytes, auditor.generations, List.copyOf(auditor.problems));
+                auditor.rows,
+                auditor.removedRows,
+                auditor.files,
+                auditor.bytes,
+                auditor.generations,
+                List.copyOf(auditor.problems));
     }
 
     private void check(Metadata metadata) {
@@ -62,6 +68,7 @@ public final class Auditor {
             return;
         }
         generations = Summary.of(current).totalGenerations();
+        removedRows = Summary.of(current).totalRemoved();
         Snapshot parent = null;
         var olderKeys = new ArrayList<String>();
         readEach(

@@ -245,7 +245,9 @@ public final class IcebergCopier implements BaseCopier {
                     files.size(),
                     files.stream().mapToLong(File::rows).sum(),
                     files.stream().mapToLong(File::sizeBytes).sum());
-            return Summary.of(null).afterAppend(everything, amount);
+            return Summary.of(null)
+                    .afterAppend(everything, amount)
+                    .withTotalRemoved(Summary.of(last).totalRemoved());
         }
 
         /** The object's key at the target, with the checksum of its new bytes. */

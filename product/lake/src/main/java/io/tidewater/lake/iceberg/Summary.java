@@ -30,6 +30,9 @@ public record Summary(Map<String, String> entries) {
     /** Marks an append whose rows take the place of others, for followers that go by snapshots. */
     private static final String REPLACEMENT = "tidewater.replacement";
 
+    /** How many rows all snapshots so far have removed, if any, so that every acknowledged row can be accounted for. */
+    private static final String TOTAL_REMOVED = "tidewater.total-removed-records";
+
     /** An amount of data files. */
     public record Amount(long files, long rows, long bytes) {
         public static final Amount NONE = new Amount(0, 0, 0);
@@ -98,7 +101,8 @@ public record Summary(Map<String, String> entries) {
 
     /** The summary of a child that lacks some whole files. */
     public Summary afterDelete(Amount removed, List<String> replacedKeys) {
-        return afterRemoving("delete", Amount.NONE, removed, replacedKeys);
+        return afterRemoving("delete", Amount.NONE, removed, replacedKeys)
+                .withTotalRemoved(totalRemoved() + removed.rows);
     }
 
     private Summary afterRemoving(String operation, Amount added, Amount removed, List<String> replacedKeys) {
@@ -125,6 +129,9 @@ public record Summary(Map<String, String> entries) {
         child.put("total-delete-files", "0");
         child.put("total-position-deletes", "0");
         child.put("total-equality-deletes", "0");
+        if (entries.containsKey(TOTAL_REMOVED)) {
+            child.put(TOTAL_REMOVED, entries.get(TOTAL_REMOVED));
+        }
         child.put(
                 TOTAL_GENERATIONS,
                 generations.entrySet().stream()
@@ -158,6 +165,18 @@ public record Summary(Map<String, String> entries) {
 
     public Amount total() {
         return new Amount(number("total-data-files"), number("total-records"), number("total-files-size"));
+    }
+
+    public long totalRemoved() {
+        return number(TOTAL_REMOVED);
+    }
+
+    public Summary withTotalRemoved(long rows) {
+        var all = new LinkedHashMap<>(entries);
+        if (rows > 0) {
+            all.put(TOTAL_REMOVED, Long.toString(rows));
+        }
+        return new Summary(all);
     }
 
     public long netAddedRows() {

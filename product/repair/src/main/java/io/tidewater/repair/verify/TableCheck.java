@@ -88,10 +88,13 @@ final class TableCheck {
             acknowledged += tablet.streams().acknowledgedRows();
         }
         // A deleted stream's rows stay, so a table may hold more.
-        if (base.problems().isEmpty() && base.rows() + unpublished < acknowledged) {
+        if (base.problems().isEmpty() && base.rows() + base.removedRows() + unpublished < acknowledged) {
             faults.add(
-                    "%s holds %d rows, but its streams have acknowledged %d",
-                    table.name(), base.rows() + unpublished, acknowledged);
+                    "%s holds %d rows, but its streams have acknowledged %d%s",
+                    table.name(),
+                    base.rows() + unpublished,
+                    acknowledged,
+                    base.removedRows() == 0 ? "" : ", of which only " + base.removedRows() + " were removed");
         }
         baseRows.add(base.rows());
         unpublishedRows.add(unpublished);

@@ -149,6 +149,12 @@ class FixtureTest {
             assertGivesTheRowsSince(
                     client, Sample.TABLES.get(i), bases.get(i).receipt().position());
         }
+        for (Sample.Table table : Sample.TABLES) {
+            long rows = client.count(table.name(), ScanRequest.all());
+            long deleted = client.delete(table.name(), "id = 0").rows();
+            assertThat(deleted).isEqualTo(Math.min(1, table.rows()));
+            assertThat(client.count(table.name(), ScanRequest.all())).isEqualTo(rows - deleted);
+        }
         rig.killAndVerify();
     }
 
