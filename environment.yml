@@ -16,6 +16,7 @@ dependencies:
   - openjdk=17
   - pytest
   - trustme
+  - strictyaml
   - ruff
   - mypy
   - minio-server

@@ -202,10 +202,7 @@ final class S3Bucket implements Bucket {
         }
         String path = pathOf(location.substring(top.length()));
         // In us-east-1, SDKs differ over whether a host names the region.
-        return Stream.of(
-                        authority,
-                        authority.replace(".s3.amazonaws.com", ".s3.us-east-1.amazonaws.com"),
-                        authority.replace(".s3.us-east-1.amazonaws.com", ".s3.amazonaws.com"))
+        return Stream.of(authority, authority.replace(".s3.us-east-1.amazonaws.com", ".s3.amazonaws.com"))
                 .filter(named -> requested.equals(scheme + "://" + named + path))
                 .findFirst()
                 .map(named -> {

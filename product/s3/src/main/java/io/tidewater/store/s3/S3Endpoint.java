@@ -53,6 +53,10 @@ record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
     URI urlOf(String bucket) {
         // The SDK chooses the host, and path style or not, but only for a key that is not empty.
         String sample = rules.getUrl(object -> object.bucket(bucket).key("k")).toString();
+        if (url.isEmpty()) {
+            // For us-east-1 it gives the global host, which PrivateLink does not serve.
+            sample = sample.replace("s3.amazonaws.com/", "s3.us-east-1.amazonaws.com/");
+        }
         return URI.create(sample.substring(0, sample.length() - 1));
     }
 

@@ -171,6 +171,11 @@ public final class S3Store implements AutoCloseable {
         return services.get(bucket < services.size() ? bucket : 0).url();
     }
 
+    /** Whether a bucket at this endpoint is named in the path. Some of AWS's own, such as those for FIPS, take it only in the host. */
+    public static boolean isPathStyle(URI endpoint) {
+        return !S3Endpoint.isAws(endpoint);
+    }
+
     public String region() {
         return services.getFirst().region();
     }

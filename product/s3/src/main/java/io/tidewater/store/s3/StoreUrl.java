@@ -18,7 +18,7 @@ record StoreUrl(String bucket, String prefix) {
                             + "\" is not of the form s3://BUCKET/PREFIX, with a bucket of 3 to 63 lower-case"
                             + " letters, digits, dots or hyphens, and a prefix of letters, digits and _ . = - /");
         }
-        if (parts.group(1).endsWith("--x-s3")) {
+        if (parts.group(1).matches(".*--xa?-s3")) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
                     "the store \"" + url

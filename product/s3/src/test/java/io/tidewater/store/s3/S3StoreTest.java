@@ -41,6 +41,13 @@ class S3StoreTest {
     void aDirectoryBucketIsRefused() {
         assertThatThrownBy(() -> StoreUrl.parse("s3://lake--use1-az4--x-s3/prod"))
                 .hasMessageContaining("not in order");
+        assertThatThrownBy(() -> StoreUrl.parse("s3://point--use1-az4--xa-s3/prod"))
+                .hasMessageContaining("not in order");
+    }
+
+    @Test
+    void theOldestRegionIsReachedByItsRegionalHostToo() {
+        assertThat(S3Endpoint.of(null, "us-east-1").urlOf("lake")).hasHost("lake.s3.us-east-1.amazonaws.com");
     }
 
     @Test

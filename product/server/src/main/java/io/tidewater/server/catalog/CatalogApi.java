@@ -10,6 +10,7 @@ import io.tidewater.server.http.Handler;
 import io.tidewater.server.http.HttpListener.Dialect;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.s3.S3Store;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,11 @@ public final class CatalogApi {
     }
 
     private static Map<String, String> settingsFor(Optional<URI> endpoint) {
-        return endpoint.map(url -> Map.of("s3.endpoint", url.toString(), "s3.path-style-access", "true"))
+        return endpoint.map(url -> Map.of(
+                        "s3.endpoint",
+                        url.toString(),
+                        "s3.path-style-access",
+                        Boolean.toString(S3Store.isPathStyle(url))))
                 .orElse(Map.of());
     }
 
