@@ -141,6 +141,7 @@ public final class Manifest implements LogState {
         }
         boolean moves = isMovedBy(object);
         lastChanged.clear();
+        lastGrown.clear();
         position = object.position();
         epoch = object.epoch();
         writtenAtMillis = object.writtenAtMillis();

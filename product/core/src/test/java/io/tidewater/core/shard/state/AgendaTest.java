@@ -64,6 +64,7 @@ class AgendaTest {
 
         assertThat(round(4, Map.of())).containsExactly("a");
         assertThat(manifest.rowsAdded()).isEqualTo(3);
+        assertThat(manifest.lastGrown()).as("of the last object alone").isEmpty();
     }
 
     @Test
