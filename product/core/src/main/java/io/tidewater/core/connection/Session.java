@@ -34,7 +34,7 @@ public final class Session {
 
     private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** Holding adds nothing to the wait of an append that has taken this long, and so nothing to the slowest. */
+    /** An append that has taken this long is held for half the time. With no hold, a late node would have more writes to make. */
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
@@ -542,8 +542,8 @@ public final class Session {
 
     private void flushAfterHold(Company others) {
         if (hold == null && !flushDue) {
-            long nanos = Math.min(HOLD_NANOS, others.lateNanos - sessions.loop.nanoTime());
-            hold = sessions.loop.schedule(Duration.ofNanos(Math.max(0, nanos)), this::flush);
+            long nanos = Math.clamp(others.lateNanos - sessions.loop.nanoTime(), HOLD_NANOS / 2, HOLD_NANOS);
+            hold = sessions.loop.schedule(Duration.ofNanos(nanos), this::flush);
         }
     }
 

@@ -40,10 +40,10 @@ class HeldAcknowledgementsTest {
     }
 
     @Test
-    void anAppendThatIsLateWaitsForNobody() {
+    void lateAppendsWaitLessAndStillShareWrites() {
         arrive(3, true);
         storeAt(190, 230, 240);
-        assertThat(writtenAtMillis).containsExactly(200L, 230L, 240L);
+        assertThat(writtenAtMillis).containsExactly(215L, 240L);
     }
 
     @Test
