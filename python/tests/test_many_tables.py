@@ -82,3 +82,19 @@ def test_a_writer_that_waits_for_a_limit_goes_on_when_it_is_lifted(tw: tidewater
         assert [tw.table_stats(table).rows for _ in range(5)] == [10_000] * 5
         assert tw.limit_namespace(namespace).rows_per_second is None
     assert tw.table_stats(table).rows == 10_005
+
+
+def test_a_table_is_made_like_another_as_that_is_now(tw: tidewater.Client, namespace: str) -> None:
+    columns = {"old": "string", "id": "int64"}
+    model = tw.create_table(f"{namespace}.model", columns, tablets=2, partition_by="bucket(2, id)").name
+    write(tw, model, 3)
+    tw.drop_column(model, "old")
+    tw.rename_column(model, "id", "key")
+
+    twin = tw.create_table(f"{namespace}.twin", like=model)
+
+    assert (twin.schema.names, twin.tablets, twin.partition_by) == (["key"], 2, ["bucket(2, key)"])
+    with tw.stream(twin.name, "s") as stream:
+        stream.append([{"key": 7}])
+    assert tw.checkpoint(twin.name).scan().to_arrow().to_pylist() == [{"key": 7}]
+    assert tw.create_table(f"{namespace}.flat", like=model, partition_by=[]).partition_by == []

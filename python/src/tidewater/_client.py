@@ -88,19 +88,28 @@ class Client:
     def create_table(
         self,
         table: str,
-        schema: pa.Schema | ArrowStream,
+        schema: pa.Schema | ArrowStream | None = None,
         *,
-        tablets: int = 1,
-        partition_by: Sequence[str] = (),
+        like: str | None = None,
+        tablets: int | None = None,
+        partition_by: Sequence[str] | None = None,
         if_not_exists: bool = False,
     ) -> Table:
         """`schema` is a frame or anything that `pyarrow.schema` takes. `partition_by` holds the like of "day(at)".
 
+        `like` names a table whose columns and rules it takes, and its tablets and partitioning unless given others.
         With `if_not_exists`, a table that has the name is returned as it is.
         """
-        columns = _schema.from_arrow(schema_of(schema))
-        transforms = [partition_by] if isinstance(partition_by, str) else list(partition_by)
-        wanted = {"schema": columns, "tablets": tablets, "partition_by": transforms}
+        if like is not None and schema is None:
+            wanted = self._run(lambda router: Tables(router).model(like))
+        elif like is None and schema is not None:
+            wanted = {"schema": _schema.from_arrow(schema_of(schema)), "tablets": 1, "partition_by": []}
+        else:
+            raise TypeError("give either a schema or like=")
+        if tablets is not None:
+            wanted["tablets"] = tablets
+        if partition_by is not None:
+            wanted["partition_by"] = [partition_by] if isinstance(partition_by, str) else list(partition_by)
         return self._run(lambda router: Tables(router).create(table, wanted, if_not_exists))
 
     def describe_table(self, table: str) -> Table:

@@ -73,6 +73,11 @@ class Tables:
                 if gone.code != ErrorCode.NO_SUCH_TABLE:
                     raise
 
+    async def model(self, table: str) -> Message:
+        """What `create` needs to make a table like this one."""
+        found = await self._definition(table)
+        return {"schema": found["schemas"][-1]} | {key: found[key] for key in ("tablets", "partition_by", "rules")}
+
     async def describe(self, table: str) -> Table:
         return Table.from_definition(await self._definition(table))
 

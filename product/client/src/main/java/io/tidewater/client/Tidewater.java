@@ -150,6 +150,11 @@ public final class Tidewater implements AutoCloseable {
                 .definition();
     }
 
+    /** Creates an empty table with another's columns, tablets, partitioning and rules. */
+    public TableDefinition createTableLike(String table, String model) {
+        return await(async.tables().createLike(TableName.parse(table), describeTable(model), null, null)).definition();
+    }
+
     public TableDefinition describeTable(String table) {
         return await(async.tables().describe(TableName.parse(table))).definition();
     }

@@ -519,6 +519,7 @@ components:
         - $ref: '#/components/schemas/StatusCall'
         - $ref: '#/components/schemas/TableStatsCall'
         - $ref: '#/components/schemas/TopCall'
+        - $ref: '#/components/schemas/AdoptWritersCall'
         - $ref: '#/components/schemas/DescribeNamespaceCall'
         - $ref: '#/components/schemas/LimitNamespaceCall'
         - $ref: '#/components/schemas/SplitShardCall'
@@ -533,6 +534,7 @@ components:
         schema: {$ref: '#/components/schemas/Schema'}
         tablets: {type: integer, format: int32}
         partition_by: {type: array, items: {type: string}}
+        rules: {type: object, description: The rules in the definition of the table that the schema was taken from.}
     DescribeTableCall:
       type: object
       required: [op, table]
@@ -611,6 +613,17 @@ components:
         namespace: {type: string}
         from_revision: {type: integer, format: int32}
         limit: {$ref: '#/components/schemas/RateLimit'}
+    AdoptWritersCall:
+      type: object
+      required: [op, table, table_id, tablet, streams, transactions, stopped_transactions]
+      properties:
+        op: {const: adopt_writers}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        tablet: {type: integer, format: int32}
+        streams: {type: array, items: {$ref: '#/components/schemas/StreamState'}}
+        transactions: {type: array, items: {$ref: '#/components/schemas/TransactionState'}}
+        stopped_transactions: {type: array, items: {type: string}}
     ListTablesCall:
       type: object
       description: Lists in order the tables of the shard that holds the position.
@@ -1276,7 +1289,7 @@ components:
         format: {enum: [jsonl, csv, arrow, files, native, arrow_frames]}
     NewTable:
       type: object
-      description: Has either columns or schema.
+      description: Has one of columns, schema and like.
       required: [table]
       properties:
         table: {$ref: '#/components/schemas/TableName'}
@@ -1284,6 +1297,7 @@ components:
         schema: {$ref: '#/components/schemas/Schema'}
         tablets: {type: integer, format: int32}
         partition_by: {type: array, items: {type: string}}
+        like: {$ref: '#/components/schemas/TableName'}
         if_not_exists: {type: boolean, description: Answers 200 with the table as it is if the name is taken.}
     Change:
       type: object

@@ -24,6 +24,11 @@ public record TableName(String namespace, String name) implements Comparable<Tab
         return new TableName(text.substring(0, dot), text.substring(dot + 1));
     }
 
+    public static boolean isValid(String text) {
+        int dot = text.indexOf('.');
+        return dot >= 0 && isPart(text.substring(0, dot)) && isPart(text.substring(dot + 1));
+    }
+
     /** Gives the text back, or fails as {@link ErrorCode#BAD_REQUEST} if no namespace could have it as its name. */
     public static String requireNamespace(String text) {
         if (!isPart(text)) {

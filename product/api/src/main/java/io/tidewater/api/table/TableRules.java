@@ -1,5 +1,6 @@
 package io.tidewater.api.table;
 
+import io.tidewater.api.schema.Schema;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,6 +17,11 @@ public record TableRules(int revision, List<Partitioning> partitionings, boolean
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
+    }
+
+    /** Those that a new table with this schema takes over. They come from a client, so each is checked against it. */
+    public TableRules forNewTable(Schema schema) {
+        return new TableRules(0, List.of(), writersMayReplace);
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */

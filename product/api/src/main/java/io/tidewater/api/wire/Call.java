@@ -1,5 +1,8 @@
 package io.tidewater.api.wire;
 
+import io.tidewater.api.table.TableRules;
+import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.api.table.StreamState;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -56,10 +59,19 @@ public sealed interface Call<R extends Reply> {
         long incarnation();
     }
 
-    /** Creates a table under an id that the caller draws, so that a repeat is told from a rival. */
+    /**
+     * Creates a table under an id that the caller draws, so that a repeat is told from a rival.
+     *
+     * @param rules those of the table that {@code schema} was taken from, for a table that is to be like it
+     */
     @JsonTypeName("create_table")
-    record CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy)
-            implements ToTablet<Reply.Table> {}
+    record CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy, @Nullable TableRules rules)
+            implements ToTablet<Reply.Table> {
+
+        public CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy) {
+            this(table, tableId, schema, tablets, partitionBy, null);
+        }
+    }
 
     /** With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal. */
     @JsonTypeName("describe_table")
@@ -325,6 +337,15 @@ public sealed interface Call<R extends Reply> {
             return new DeleteRows(table, tableId, id, begunAtMillis, schemaId, where, millis);
         }
     }
+
+    /**
+     * Gives a tablet the streams and transactions of the table that it is being restored from. It is refused, and changes nothing, if
+     * one of those names has been opened here or has been given a later state. Tokens are not taken over.
+     *
+     * @param stoppedTransactions the names of those that were stopped after a loss. A stopped stream has the highest epoch
+     */
+    @JsonTypeName("adopt_writers")
+    record AdoptWriters(TableName table, String tableId, int tablet, List<StreamState> streams, List<TransactionState> transactions, List<String> stoppedTransactions) implements ToTablet<Reply.Done> {}
 
     /**
      * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.

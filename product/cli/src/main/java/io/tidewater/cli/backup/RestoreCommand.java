@@ -1,5 +1,11 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.cli.command.ClusterFlags;
+import io.tidewater.repair.restore.OneTable;
+import java.util.Objects;
+import java.time.Instant;
+import io.tidewater.api.time.Futures;
+import io.tidewater.cli.command.Session;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.command.Action;
@@ -27,10 +33,11 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "restore",
-        header = "Make a new cluster from a backup, or from a copy of a cluster's buckets.",
+        header = "Make a new cluster from a backup or a copy, or bring one table back into a running cluster.",
         description = {
             "--store must never have been used. It changes nothing in --from, and is safe to kill and run again.",
-            "If the source has lost something, it says what and exits with 1, unless it is given --yes."
+            "If the source has lost something, it says what and exits with 1, unless it is given --yes.",
+"With --table it needs no --store, and talks to the cluster at --url."
         },
         footer = "tidewater restore --from \"$TIDEWATER_STORE-backup\" --store \"$TIDEWATER_STORE-restored\"")
 public final class RestoreCommand extends Action {
@@ -65,6 +72,17 @@ public final class RestoreCommand extends Action {
             description = "Finish even if the source has lost something.")
     private boolean yes;
 
+    @Option(names = "--table", paramLabel = "TABLE", description = "Bring only this table into the running cluster.")
+    private @Nullable TableName table;
+
+    @Option(names = "--as", paramLabel = "TABLE", description = "Its name there, which must be free. Default: the same.")
+    private @Nullable TableName newName;
+
+    @Mixin
+    private ClusterFlags cluster;
+
+    record TableReport(TableName table, long rows, @Nullable Long asOfMillis) {}
+
     /** @param asOfMillis when the backup began, if the source is one */
     record Report(
             boolean finished,
@@ -78,9 +96,37 @@ public final class RestoreCommand extends Action {
 
     @Override
     public Exit run(Terminal terminal) {
+        if (table == null && newName != null) {
+            throw badUsage("--as needs --table");
+        }
+        if (table != null && (yes || store.given())) {
+            throw badUsage("--table goes into the running cluster at --url, and takes neither --store nor --yes");
+        }
+        return table == null ? restoreCluster(terminal) : restoreTable(table, terminal);
+    }
+
+    private Exit restoreTable(TableName name, Terminal terminal) {
+        TableName target = Objects.requireNonNullElse(newName, name);
+        try (S3Store origin = openOrigin(terminal); var job = new Job(terminal); var session = new Session(cluster, terminal)) {
+            Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
+            Source source = Sources.any(origin.stripes(), origin::beside, shop);
+            Long asOf = source.provenance().asOfMillis();
+            var restore = new TableRestore(session, terminal, target, asOf == null ? null : "the backup of " + Instant.ofEpochMilli(asOf));
+            TableRestore.Staged staged = Futures.await(OneTable.read(source, name, shop, restore::stage));
+            restore.commit(staged);
+            return report(terminal, new TableReport(target, staged.rows(), asOf),
+                    "Restored " + name + (target.equals(name) ? "" : " as " + target) + " with " + Words.counted(staged.rows(), "row")
+                            + (asOf == null ? "" : ", as of " + Units.instant(asOf)) + ".");
+        }
+    }
+
+    private S3Store openOrigin(Terminal terminal) {
+        return S3Store.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+    }
+
+    private Exit restoreCluster(Terminal terminal) {
         try (S3Store target = store.open(terminal);
-                S3Store origin =
-                        S3Store.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+                S3Store origin = openOrigin(terminal);
                 var job = new Job(terminal)) {
             var to = new Destination(
                     job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),

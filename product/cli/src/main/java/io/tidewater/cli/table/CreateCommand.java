@@ -1,5 +1,9 @@
 package io.tidewater.cli.table;
 
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import java.util.Objects;
+import java.nio.file.Files;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
@@ -25,7 +29,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "create",
-        header = "Create a table from a list of columns, or like a file.",
+        header = "Create a table from a list of columns, or like a file or another table.",
         description = "Types: boolean, int, long, float, double, decimal(P,S), date, timestamp, timestamptz, string,"
                 + " binary, uuid, list<T>, map<K,V>, struct<name T, ...>.",
         footer = {
@@ -42,14 +46,14 @@ final class CreateCommand extends ClientAction {
     @Option(names = "--columns", paramLabel = "LIST", description = "Each column's name, type and optional `not null`.")
     private @Nullable String columns;
 
-    @Option(names = "--like", paramLabel = "FILE", description = "Take the columns from a file. No rows are appended.")
+    @Option(names = "--like", paramLabel = "FILE|TABLE", description = "Take the columns from a file, or all but the rows and writers from a table. A file of that name comes first.")
     private @Nullable Path like;
 
     @Option(
             names = "--tablets",
             paramLabel = "N",
             description = "How many shards share the table's streams. Default: 1.")
-    private int tablets = 1;
+    private @Nullable Integer tablets;
 
     @Option(
             names = "--partition-by",
@@ -68,9 +72,7 @@ final class CreateCommand extends ClientAction {
         List<String> transforms = partitionBy.stream()
                 .flatMap(list -> List.of(list.strip().split(BETWEEN_TRANSFORMS)).stream())
                 .toList();
-        Schema schema = schema(terminal);
-        Supplier<CompletableFuture<Reply.Table>> create =
-                () -> session.tables().create(table, schema, tablets, transforms);
+        Supplier<CompletableFuture<Reply.Table>> create = creation(transforms, session, terminal);
         Tables.Creation outcome = ifNotExists
                 ? session.await(session.tables().unlessItExists(table, create))
                 : new Tables.Creation(session.await(create.get()), true);
@@ -79,6 +81,24 @@ final class CreateCommand extends ClientAction {
                 terminal,
                 described,
                 (outcome.isNew() ? "Created " + table : table + " exists already") + ".\n\n" + described.columnList());
+    }
+
+    private Supplier<CompletableFuture<Reply.Table>> creation(List<String> transforms, Session session, Terminal terminal) throws IOException {
+        if (like != null && columns == null && !Files.exists(like) && TableName.isValid(like.toString())) {
+            TableDefinition model = describe(TableName.parse(like.toString()), session);
+            return () -> session.tables().createLike(table, model, tablets, transforms.isEmpty() ? null : transforms);
+        }
+        Schema schema = schema(terminal);
+        return () -> session.tables().create(table, schema, Objects.requireNonNullElse(tablets, 1), transforms);
+    }
+
+    /** A misspelt {@code towns.csv} also reads as a table's name. */
+    private static TableDefinition describe(TableName model, Session session) {
+        try {
+            return session.await(model, session.tables().describe(model)).definition();
+        } catch (TidewaterException e) {
+            throw new TidewaterException(e.code(), "there is no file " + model + ", and as a table: " + e.getMessage(), e);
+        }
     }
 
     private Schema schema(Terminal terminal) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidewater.client.table;
 
+import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -42,6 +43,11 @@ public final class Tables {
     public CompletableFuture<Reply.Table> create(
             TableName table, Schema schema, int tablets, List<String> partitionBy) {
         return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), schema, tablets, partitionBy));
+    }
+
+    /** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
+    public CompletableFuture<Reply.Table> createLike(TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
+        return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), model.schema(), Objects.requireNonNullElse(tablets, model.tablets()), Objects.requireNonNullElse(partitionBy, model.partitionBy()), model.rules()));
     }
 
     /** Gives what {@code create} makes, or else the table that has the name, as it is. */

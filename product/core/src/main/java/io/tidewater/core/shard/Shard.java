@@ -219,6 +219,7 @@ public final class Shard {
             case Call.OpenStream call -> streams.open(call, request.reply());
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
+case Call.AdoptWriters call -> streams.adopt(call);
             case Call.OpenTransaction call -> transactions.open(call);
             case Call.CommitParts call -> transactions.commit(call);
             case Call.ListTransactions call -> transactions.list(call);

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import java.util.Set;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -97,6 +98,15 @@ final class StreamCalls {
     CompletableFuture<Reply> list(Call.ListStreams call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
                 .thenApply(tablet -> new Reply.Streams(tablet.streams().shownStates()));
+    }
+
+    CompletableFuture<Reply> adopt(Call.AdoptWriters call) {
+        Set<String> stopped = Set.copyOf(call.stoppedTransactions());
+        var record = new LogRecord.Adopted(
+                new TabletRef(call.table(), call.tableId(), call.tablet()),
+                call.streams().stream().map(each -> new LogRecord.AdoptedStream(each.name(), each.nextOffset(), each.cursor(), each.epoch())).toList(),
+                call.transactions().stream().map(each -> new LogRecord.AdoptedTransaction(each.name(), each.commits(), each.rows(), each.cursor(), stopped.contains(each.name()))).toList());
+        return context.log().submit(record, Pace.NOW).thenApply(Replies::of);
     }
 
     CompletableFuture<Reply> delete(Call.DeleteStream call) {

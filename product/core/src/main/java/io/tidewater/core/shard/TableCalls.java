@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.api.table.TableRules;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -66,7 +67,7 @@ final class TableCalls {
                 call.tableId(),
                 call.tablets(),
                 List.of(call.schema().validate()),
-                call.partitionBy());
+                call.partitionBy()).revised(rulesFor(call));
         CompletableFuture<Void> logged = manifest.named(call.table(), 0) == null
                 ? logCreation(placed(definition))
                 : context.log().barrier(Pace.NOW);
@@ -81,6 +82,10 @@ final class TableCalls {
             }
             return home.hasIntent() ? describe(home.ref(), false) : Futures.completed(views.table(home));
         });
+    }
+
+    private TableRules rulesFor(Call.CreateTable call) {
+        return call.rules() == null ? TableRules.NONE : call.rules().forNewTable(call.schema());
     }
 
     /** A creation that meets a lost bucket is sent again, and by then the bucket is known to be silent. */

@@ -1,5 +1,7 @@
 package io.tidewater.server.calls;
 
+import io.tidewater.api.table.StreamState;
+import io.tidewater.api.transaction.TransactionState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.Limits;
@@ -127,6 +129,7 @@ public final class CallRules {
                 }
             }
             case Call.ToNamespace<?> to -> TableName.requireNamespace(to.namespace());
+case Call.AdoptWriters adopt -> writers(adopt);
             case Call.ConvertRows convert -> schema(convert.schema());
             case Call.DropTable drop -> tableId(drop.tableId());
             case Call.ListStreams list -> tableId(list.tableId());
@@ -152,6 +155,23 @@ public final class CallRules {
             require(UUID.matcher(append.stream()).matches(), "a part's id must be a UUID in lower case");
             require(append.cursor() == null, "a part has no cursor: give it to the commit");
             within("sequence", append.sequence(), 0, Integer.MAX_VALUE - 1);
+        }
+    }
+
+    private static void writers(Call.AdoptWriters adopt) {
+        tableId(adopt.tableId());
+        require(adopt.tablet() == 0 || adopt.transactions().isEmpty(), "only tablet 0 has transactions");
+        for (StreamState stream : adopt.streams()) {
+            name("name", stream.name(), Limits.MAX_STREAM_NAME_LENGTH);
+            within("next_offset", stream.nextOffset(), 0, MAX_COUNTER);
+            within("epoch", stream.epoch(), 0, Long.MAX_VALUE);
+            cursor(stream.cursor());
+        }
+        for (TransactionState transaction : adopt.transactions()) {
+            name("name", transaction.name(), Limits.MAX_STREAM_NAME_LENGTH);
+            within("commits", transaction.commits(), 0, MAX_COUNTER);
+            within("rows", transaction.rows(), 0, MAX_COUNTER);
+            cursor(transaction.cursor());
         }
     }
 

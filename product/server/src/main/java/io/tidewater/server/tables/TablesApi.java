@@ -1,5 +1,8 @@
 package io.tidewater.server.tables;
 
+import io.tidewater.api.table.TableDefinition;
+import java.util.Objects;
+import java.util.stream.Stream;
 import static io.tidewater.server.http.Handler.waiting;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,11 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class TablesApi {
     private static final long DEFAULT_PAGE = 1000;
 
-    /** Has either {@code columns}, as the CLI takes them, or an Iceberg {@code schema}. */
+    /** Has {@code columns} as the CLI takes them, an Iceberg {@code schema}, or a table to be {@code like}. */
     record NewTable(
             TableName table,
             @Nullable String columns,
-            @Nullable Schema schema,
+            @Nullable Schema schema, @Nullable TableName like,
             @Nullable Integer tablets,
             @Nullable List<String> partitionBy,
             boolean ifNotExists) {}
@@ -95,21 +98,25 @@ public final class TablesApi {
     private Answer create(Exchange exchange) {
         exchange.parameters().only();
         NewTable wanted = StrictReader.JSON.read(exchange.takeBody(), NewTable.class);
-        Schema schema = wanted.columns() != null ? Schema.parse(wanted.columns()) : wanted.schema();
-        if (schema == null || (wanted.columns() != null && wanted.schema() != null)) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "give either \"columns\" or \"schema\"");
-        }
-        Supplier<CompletableFuture<Reply.Table>> create = () -> client.tables(exchange)
-                .create(
-                        wanted.table(),
-                        schema,
-                        requireNonNullElse(wanted.tablets(), 1),
-                        requireNonNullElse(wanted.partitionBy(), List.of()));
+Supplier<CompletableFuture<Reply.Table>> create = creationOf(wanted, exchange);
         if (!wanted.ifNotExists()) {
             return Answer.json(201, exchange.await(create.get()));
         }
         Tables.Creation outcome = exchange.await(client.tables(exchange).unlessItExists(wanted.table(), create));
         return Answer.json(outcome.isNew() ? 201 : 200, outcome.table());
+    }
+
+    private Supplier<CompletableFuture<Reply.Table>> creationOf(NewTable wanted, Exchange exchange) {
+        if (Stream.of(wanted.columns(), wanted.schema(), wanted.like()).filter(Objects::nonNull).count() != 1) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "give either \"columns\" or \"schema\" or \"like\"");
+        }
+        Tables tables = client.tables(exchange);
+        if (wanted.like() != null) {
+            TableDefinition model = exchange.await(tables.describe(wanted.like())).definition();
+            return () -> tables.createLike(wanted.table(), model, wanted.tablets(), wanted.partitionBy());
+        }
+        Schema schema = wanted.columns() != null ? Schema.parse(wanted.columns()) : Objects.requireNonNull(wanted.schema());
+        return () -> tables.create(wanted.table(), schema, requireNonNullElse(wanted.tablets(), 1), requireNonNullElse(wanted.partitionBy(), List.of()));
     }
 
     private Answer list(Exchange exchange) {

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
     @JsonSubTypes.Type(value = LogRecord.Retired.class, name = "retired"),
     @JsonSubTypes.Type(value = LogRecord.Packed.class, name = "packed"),
+    @JsonSubTypes.Type(value = LogRecord.Adopted.class, name = "adopted"),
     @JsonSubTypes.Type(value = LogRecord.Ruled.class, name = "ruled"),
     @JsonSubTypes.Type(value = LogRecord.Filed.class, name = "filed"),
     @JsonSubTypes.Type(value = LogRecord.Swept.class, name = "swept"),
@@ -270,6 +271,13 @@ public sealed interface LogRecord {
 
     /** Sets a namespace's rules, unless the shard has later ones. */
     record Ruled(SavedNamespace namespace) implements LogRecord {}
+
+    /** Takes over the streams and transactions of the table that this one is being restored from, all or none. */
+    record Adopted(TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions) implements OfTablet {}
+
+    record AdoptedStream(String name, long nextOffset, @Nullable String cursor, long epoch) {}
+
+    record AdoptedTransaction(String name, long commits, long rows, @Nullable String cursor, boolean stopped) {}
 
     /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
     record Ration(@Nullable Long bytes) implements LogRecord {}

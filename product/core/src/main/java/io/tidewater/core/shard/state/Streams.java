@@ -35,6 +35,9 @@ public final class Streams {
 
     private static final String STAND_IN = "lost-streams-";
 
+    /** The writer of a restored stream that nobody has opened yet. No client can have an empty one. */
+    private static final String NO_WRITER = "";
+
     private record Range(long offset, int rows) {}
 
     /** What a batch turned out to be. */
@@ -201,6 +204,16 @@ public final class Streams {
                 old == null ? null : old.lastBatch());
         put(entry);
         return new Outcome.Opened(stateOf(entry));
+    }
+
+    /** An offset never goes back, so a late copy from an earlier try at the restore cannot undo a later one. */
+    boolean mayAdopt(LogRecord.AdoptedStream stream) {
+        StreamEntry old = copyOf(stream.name());
+        return old == null || ((old.writer().equals(NO_WRITER) || (isStopped(old) && stream.epoch() == Long.MAX_VALUE)) && old.nextOffset() <= stream.nextOffset());
+    }
+
+    void adopt(LogRecord.AdoptedStream stream) {
+        put(new StreamEntry(stream.name(), stream.epoch() == Long.MAX_VALUE ? STOPPER : NO_WRITER, ++lastToken, stream.epoch(), stream.nextOffset(), new Place(stream.nextOffset(), 0), stream.cursor(), null));
     }
 
     Outcome delete(LogRecord.Delete delete, long atMillis) {

@@ -160,6 +160,15 @@ public final class Transactions {
         return Optional.empty();
     }
 
+    boolean mayAdopt(LogRecord.AdoptedTransaction transaction) {
+        SavedTransaction old = named(transaction.name());
+        return old.token() == 0 && old.commits() <= transaction.commits();
+    }
+
+    void adopt(LogRecord.AdoptedTransaction from) {
+        put(new SavedTransaction(from.name(), 0, from.commits(), from.rows(), from.cursor(), List.of(), from.commits(), from.stopped()));
+    }
+
     Outcome forget(LogRecord.Forget forget) {
         SavedTransaction entry = entries.get(forget.name());
         if (entry != null && entry.token() != forget.token()) {

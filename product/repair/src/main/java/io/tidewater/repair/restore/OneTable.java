@@ -1,0 +1,170 @@
+package io.tidewater.repair.restore;
+
+import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.lake.object.LakeStore;
+import java.util.ArrayList;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.rows.Projections;
+import java.util.function.Consumer;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.error.TidewaterException;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.repair.copy.Unreadable;
+import io.tidewater.repair.copy.TableImage;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.table.Generation;
+import io.tidewater.core.port.BaseCopier;
+import io.tidewater.core.format.record.SavedNamespace;
+import java.util.Collection;
+import io.tidewater.core.pack.UnmergedRows;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.function.Function;
+import io.tidewater.api.time.Futures;
+import io.tidewater.repair.copy.TabletImage;
+import java.util.Set;
+import io.tidewater.parquet.ParquetReader;
+import java.util.concurrent.ConcurrentHashMap;
+/** One table of a source, as rows, for bringing it into a cluster that runs. Its methods block. */
+public final class OneTable {
+    private static final long HANDFUL_BYTES = 32 << 20;
+
+    private final TableImage image;
+    private final Source.Batch batch;
+    private final Workshop shop;
+
+    private OneTable(TableImage image, Source.Batch batch, Workshop shop) {
+        this.image = image;
+        this.batch = batch;
+        this.shop = shop;
+    }
+
+    /**
+     * Gives the table to {@code reader}, on a thread that may block, and again if a running cluster replaces one of its objects before
+     * that is read. It fails if the source lacks the table, or any part of it.
+     */
+    public static <T> CompletableFuture<T> read(Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
+        var search = new Search<>(name, shop, reader);
+        return source.copyTo(search).thenApply(_ -> search.outcome());
+    }
+
+    public TableImage image() {
+        return image;
+    }
+
+    /** Every row, in the current schema. The unmerged come first, since a running cluster soon deletes their packs. */
+    public void forEachBatch(Consumer<RowBatch> take) {
+        TableDefinition table = image.definition();
+        for (TabletImage tablet : image.tablets()) {
+            for (Generation generation : tablet.generations()) {
+                List<CheckedRange> ranges = Futures.await(LakeStore.inTurns(generation.packed(), this::fetch));
+                UnmergedRows.batches(table, generation, ranges, shop.lake().blocks()).forEachRemaining(take);
+            }
+        }
+        for (List<BaseCopier.File> files : inHandfuls(dataFiles())) {
+            List<byte[]> contents = Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
+            for (int i = 0; i < files.size(); i++) {
+                ParquetReader.ofDataFile(files.get(i).key(), files.get(i).rows(), contents.get(i))
+                        .batches(table.schema(), contents.get(i))
+                        .forEachRemaining(stored -> Projections.inSlices(stored, table.schema()).forEachRemaining(take));
+            }
+        }
+    }
+
+    private List<BaseCopier.File> dataFiles() {
+        var files = new ArrayList<BaseCopier.File>();
+        if (image.hasBase()) {
+            files.addAll(Futures.await(shop.bases().outline(image.base().metadataKey(), key -> batch.fetchChecked(key, shop))).files());
+        }
+        image.mergedFiles().forEach(file -> files.add(new BaseCopier.File(file.key(), file.rows(), file.sizeBytes())));
+        return files;
+    }
+
+    /** Small files are fetched side by side, and a large one alone. */
+    private static List<List<BaseCopier.File>> inHandfuls(List<BaseCopier.File> files) {
+        var handfuls = new ArrayList<List<BaseCopier.File>>();
+        long bytes = 0;
+        for (BaseCopier.File file : files) {
+            bytes += file.sizeBytes();
+            if (handfuls.isEmpty() || bytes > HANDFUL_BYTES) {
+                handfuls.add(new ArrayList<>());
+                bytes = file.sizeBytes();
+            }
+            handfuls.getLast().add(file);
+        }
+        return handfuls;
+    }
+
+    private CompletableFuture<CheckedRange> fetch(Generation.PackRange range) {
+        return Unreadable.ifDamaged(range.key(), batch.fetchRange(range.key(), range.offset(), range.length()).thenApplyAsync(bytes -> new CheckedRange(range.key(), bytes), shop.background()));
+    }
+
+    private static final class Search<T> implements Source.Sink {
+        private final TableName name;
+        private final Workshop shop;
+        private final Function<OneTable, T> reader;
+        private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
+        private volatile @Nullable T result;
+
+        Search(TableName name, Workshop shop, Function<OneTable, T> reader) {
+            this.name = name;
+            this.shop = shop;
+            this.reader = reader;
+        }
+
+        @Override
+        public CompletableFuture<Void> copy(Source.Batch batch) {
+            return batch.tables().stream()
+                    .filter(table -> table.name().equals(name))
+                    .findFirst()
+                    .map(table -> CompletableFuture.runAsync(() -> read(table, batch), Thread::startVirtualThread))
+                    .orElseGet(Futures::done);
+        }
+
+        private void read(TableImage table, Source.Batch batch) {
+            if (!table.flaws().isEmpty()) {
+                throw notWhole(table.flaws().getFirst());
+            }
+            try {
+                result = reader.apply(new OneTable(table, batch, shop));
+            } catch (RuntimeException failure) {
+                Unreadable object = Unreadable.from(failure);
+                if (batch.isLost(name, object.key())) {
+                    throw notWhole(String.valueOf(object.getMessage()));
+                }
+            }
+        }
+
+        @Override
+        public void keep(Collection<SavedNamespace> namespaces) {
+            // The running cluster has its own.
+        }
+
+        @Override
+        public void lose(Loss loss) {
+            losses.add(loss);
+        }
+
+        T outcome() {
+            T found = result;
+            for (Loss loss : losses) {
+                if (loss.tables().contains(name) || (found == null && loss.tables().isEmpty())) {
+                    throw notWhole(loss.what());
+                }
+            }
+            if (found == null) {
+                throw new TidewaterException(ErrorCode.NO_SUCH_TABLE, "the source has no table \"" + name + "\"");
+            }
+            return found;
+        }
+
+        private TidewaterException notWhole(String why) {
+            return new TidewaterException(ErrorCode.CORRUPT, "the source does not hold all of " + name + ": " + why
+                    + ". To save what is left, restore the whole source to a new prefix with --yes, and take the table from there");
+        }
+    }
+}
