@@ -255,6 +255,10 @@ def test_stock_readers_read_a_restored_table_with_its_sequence_numbers_and_nothi
         post(frail, f"{TABLE}/checkpoint")
     ticket = tmp_path / "ticket.json"
     ticket.write_bytes(frail.run("seal", TABLE).stdout)
+    frail.run("namespace", "limit", "ruled", "--rows-per-second", "7")
+    rules = frail.json("namespace", "retention", "ruled", "--column", "at", "--keep", "9d", "--yes")
+    frail.run("table", "create", "z.kept", "--columns", "at date")
+    retention = frail.json("table", "retention", "z.kept", "--column", "at", "--keep", "8d", "--yes")["retention"]
     frail.run("backup", "--to", VAULT)
     before = describe(location())
     frail.kill_nodes()
@@ -273,6 +277,8 @@ def test_stock_readers_read_a_restored_table_with_its_sequence_numbers_and_nothi
     Writer(frail).append("after")
     assert describe(frail.json("checkpoint", TABLE)["metadata_location"])[0] == 4
     assert sorted(frail.read_through_catalog(TABLE)["note"].to_pylist()) == ["a1", "a2", "after", "b1"]
+    assert frail.json("namespace", "describe", "ruled") == rules
+    assert frail.json("table", "describe", "z.kept")["retention"] == retention
 
 
 def test_a_backup_copies_only_what_is_new_and_keeps_only_what_it_needs(frail: FrailCluster):

@@ -20,7 +20,7 @@ def test_a_column_is_added_though_a_rival_gets_in_first(
     tw: Client, monkeypatch: pytest.MonkeyPatch, name: str, wanted: pa.DataType
 ) -> None:
     table = tw.create_table(f"names.t{uuid4().hex}", {"id": "int64"}).name
-    describe = Tables._definition
+    describe = Tables.definition
 
     async def overtaken(tables: Tables, table: str) -> Message:
         monkeypatch.undo()
@@ -28,7 +28,7 @@ def test_a_column_is_added_though_a_rival_gets_in_first(
         await tables.alter(table, lambda old: _schema.with_column(old, "theirs", "long"))
         return definition
 
-    monkeypatch.setattr(Tables, "_definition", overtaken)
+    monkeypatch.setattr(Tables, "definition", overtaken)
     schema = tw.add_column(table, "mine", name).schema
 
     assert schema.names == ["id", "theirs", "mine"]

@@ -12,7 +12,7 @@ from ._namespaces import Namespace
 from ._results import Receipt, Scan
 from ._stats import Activity, Ranking, TableStats, Top
 from ._stream import Stream
-from ._tables import StreamState, Table
+from ._tables import Retention, StreamState, Table
 from ._transaction import Transaction, TransactionState
 
 __all__ = [
@@ -24,6 +24,7 @@ __all__ = [
     "Progress",
     "Ranking",
     "Receipt",
+    "Retention",
     "Scan",
     "Stream",
     "StreamState",

@@ -4,6 +4,7 @@ import os
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Self, TypeVar, overload
 from weakref import WeakSet
@@ -25,7 +26,7 @@ from ._session import Session, Settings
 from ._stats import TableStats, Top
 from ._store import FileSource, parse_source
 from ._stream import Stream
-from ._tables import StreamState, Table, Tables
+from ._tables import Retention, StreamState, Table, Tables
 from ._timing import together
 from ._transaction import Transaction, Transactions, TransactionState
 
@@ -142,6 +143,29 @@ class Client:
 
     def drop_table(self, table: str) -> None:
         self._run(lambda router: Tables(router).drop(table))
+
+    def set_retention(self, table: str, column: str, keep: timedelta, *, dry_run: bool = False) -> Table:
+        """From now on, the table's rows are removed once the time in `column` is older than `keep`."""
+        change = {"kind": "set_retention", "retention": Retention(column, keep).to_message()}
+        return self._run(lambda router: Tables(router).change(table, change, dry_run))
+
+    def clear_retention(self, table: str) -> Table:
+        return self._run(lambda router: Tables(router).change(table, {"kind": "set_retention"}))
+
+    def set_default_retention(self, namespace: str, column: str, keep: timedelta) -> Namespace:
+        """The namespace's new tables that have `column` are given this retention. It changes no table that exists."""
+        call = {"op": "set_default_retention", "retention": Retention(column, keep).to_message()}
+        return self._run(lambda router: Namespaces(router).change(namespace, call))
+
+    def clear_default_retention(self, namespace: str) -> Namespace:
+        return self._run(lambda router: Namespaces(router).change(namespace, {"op": "set_default_retention"}))
+
+    def apply_default_retention(self, namespace: str, *, overwrite: bool = False, dry_run: bool = False) -> list[str]:
+        """Copies the default to the tables that have its column, and returns their names.
+
+        Only `overwrite` replaces a table's own retention.
+        """
+        return self._run(lambda router: Namespaces(router).apply_retention(namespace, overwrite, dry_run))
 
     def describe_namespace(self, namespace: str) -> Namespace:
         return self._run(lambda router: Namespaces(router).describe(namespace))

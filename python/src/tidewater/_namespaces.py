@@ -2,17 +2,19 @@
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from datetime import timedelta
 from typing import Self, TypeVar
 
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message
 from ._router import Router
-from ._tables import Tables
+from ._tables import Retention, Tables
 from ._timing import together
 
 T = TypeVar("T")
 
 _TABLES_AT_ONCE = 2000
+_TIME_TYPES = ("date", "timestamp", "timestamptz")
 
 
 @dataclass(frozen=True)
@@ -22,11 +24,14 @@ class Namespace:
     name: str
     rows_per_second: int | None
     bytes_per_second: int | None
+    default_retention: Retention | None
 
     @classmethod
     def from_rules(cls, rules: Message) -> Self:
         limit = rules.get("limit") or {}
-        return cls(rules["namespace"], limit.get("rows_per_second"), limit.get("bytes_per_second"))
+        usual = rules.get("retention")
+        retention = Retention(usual["column"], timedelta(milliseconds=usual["keep_millis"])) if usual else None
+        return cls(rules["namespace"], limit.get("rows_per_second"), limit.get("bytes_per_second"), retention)
 
 
 @dataclass(frozen=True)
@@ -45,6 +50,22 @@ class Namespaces:
             except TidewaterError as refusal:
                 if refusal.code != ErrorCode.SCHEMA_CONFLICT:
                     raise
+
+    async def apply_retention(self, namespace: str, overwrite: bool, dry_run: bool) -> list[str]:
+        usual, tables = (await self.describe(namespace)).default_retention, Tables(self.router)
+        if usual is None:
+            raise TidewaterError(ErrorCode.BAD_REQUEST, f"namespace {namespace} has no default retention")
+
+        async def apply(name: str) -> str | None:
+            read = await tables.definition(name)
+            types = {field["name"]: field["type"] for field in read["schemas"][-1]["fields"]}
+            own = Retention.of_table(read)
+            if types.get(usual.column) not in _TIME_TYPES or own == usual or (own and not overwrite):
+                return None
+            await tables.change_as_read(read, {"kind": "set_retention", "retention": usual.to_message()}, dry_run)
+            return name
+
+        return [name for name in await for_each(await self.tables(namespace), apply) if name]
 
     async def tables(self, namespace: str) -> list[str]:
         """A namespace without tables is an error, since it is likely misspelt."""

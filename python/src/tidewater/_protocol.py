@@ -41,6 +41,7 @@ _RESULT_OF = {
     "top": "top",
     "describe_namespace": "namespace",
     "limit_namespace": "namespace",
+    "set_default_retention": "namespace",
 }
 
 

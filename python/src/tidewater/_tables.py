@@ -3,6 +3,7 @@
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import timedelta
 from typing import Self
 
 import pyarrow as pa
@@ -19,6 +20,27 @@ _NAMES_PER_CALL = 1000
 
 
 @dataclass(frozen=True)
+class Retention:
+    """Rows are kept for this long after the time in this column."""
+
+    column: str
+    keep: timedelta
+
+    def to_message(self) -> Message:
+        if not isinstance(self.keep, timedelta):
+            raise TypeError(f"keep must be a timedelta, such as timedelta(days=30), not {self.keep!r}")
+        return {"column": self.column, "keep_millis": self.keep // timedelta(milliseconds=1)}
+
+    @classmethod
+    def of_table(cls, table: Message) -> Self | None:
+        rule = table.get("rules", {}).get("retention")
+        if rule is None:
+            return None
+        (column,) = (field["name"] for field in table["schemas"][-1]["fields"] if field["id"] == rule["field_id"])
+        return cls(column, timedelta(milliseconds=rule["keep_millis"]))
+
+
+@dataclass(frozen=True)
 class Table:
     name: str
     id: str
@@ -27,6 +49,7 @@ class Table:
     tablets: int
     partition_by: list[str]
     gains_columns: bool = False
+    retention: Retention | None = None
 
     @classmethod
     def from_definition(cls, table: Message) -> Self:
@@ -41,6 +64,7 @@ class Table:
             table["tablets"],
             table["partition_by"],
             gains_columns=rules.get("gaining", {}).get("on", False),
+            retention=Retention.of_table(table),
         )
 
     def call(self, op: str, tablet: int) -> Message:
@@ -75,19 +99,19 @@ class Tables:
 
     async def model(self, table: str) -> Message:
         """What `create` needs to make a table like this one."""
-        found = await self._definition(table)
+        found = await self.definition(table)
         return {"schema": found["schemas"][-1]} | {key: found[key] for key in ("tablets", "partition_by", "rules")}
 
     async def describe(self, table: str) -> Table:
-        return Table.from_definition(await self._definition(table))
+        return Table.from_definition(await self.definition(table))
 
-    async def _definition(self, table: str) -> Message:
+    async def definition(self, table: str) -> Message:
         definition: Message = (await self.router.call({"op": "describe_table", "table": table}))["definition"]
         return definition
 
     async def alter(self, table: str, change: Callable[[Message], Message]) -> Table:
         """Applies `change` to the current schema, and again to a newer one if someone else gets in first."""
-        before = await self._definition(table)
+        before = await self.definition(table)
         while True:
             wanted, next_id = change(before["schemas"][-1]), len(before["schemas"])
             call = {"op": "alter_table", "table": table, "table_id": before["id"], "from_schema_id": next_id - 1}
@@ -96,7 +120,7 @@ class Tables:
             except TidewaterError as refusal:
                 if refusal.code != ErrorCode.SCHEMA_CONFLICT:
                     raise
-                current = await self._definition(table)
+                current = await self.definition(table)
                 if current["id"] != before["id"] or len(current["schemas"]) <= next_id:
                     raise
             # The conflict may be with this very change, if its first answer was lost.
@@ -105,8 +129,11 @@ class Tables:
             before = current
 
     async def change(self, table: str, change: Message, dry_run: bool = False) -> Table:
-        """Sends `change` again if another rule gets in first. Its columns keep the meaning that they have now."""
-        read = await self._definition(table)
+        return await self.change_as_read(await self.definition(table), change, dry_run)
+
+    async def change_as_read(self, read: Message, change: Message, dry_run: bool) -> Table:
+        """Sends `change` again if another rule gets in first. Its columns keep the meaning that they have in `read`."""
+        table = read["name"]
         call = {"op": "change_table", "table": table, "table_id": read["id"], "change": change, "dry_run": dry_run}
         call["from_schema_id"] = len(read["schemas"]) - 1
         revision = read["rules"]["revision"]
@@ -116,13 +143,13 @@ class Tables:
             except TidewaterError as refusal:
                 if refusal.code != ErrorCode.SCHEMA_CONFLICT:
                     raise
-                current = await self._definition(table)
+                current = await self.definition(table)
                 if current["id"] != read["id"] or current["rules"]["revision"] == revision:
                     raise
             revision = current["rules"]["revision"]
 
     async def drop(self, table: str) -> None:
-        await self.router.call({"op": "drop_table", "table": table, "table_id": (await self._definition(table))["id"]})
+        await self.router.call({"op": "drop_table", "table": table, "table_id": (await self.definition(table))["id"]})
 
     async def names(self, namespace: str | None) -> list[str]:
         bounds = [arc * RING_SIZE // _ARCS for arc in range(_ARCS + 1)]

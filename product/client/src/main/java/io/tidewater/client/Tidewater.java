@@ -12,6 +12,7 @@ import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Deletion;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -94,7 +95,7 @@ public final class Tidewater implements AutoCloseable {
                 : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
-                new Namespaces(router),
+                new Namespaces(router, scheduler),
                 new Streams(router, scheduler, writers),
                 new Transactions(router, scheduler),
                 new Checkpoints(router, scheduler, writers),
@@ -152,7 +153,8 @@ public final class Tidewater implements AutoCloseable {
 
     /** Creates an empty table with another's columns, tablets, partitioning and rules. */
     public TableDefinition createTableLike(String table, String model) {
-        return await(async.tables().createLike(TableName.parse(table), describeTable(model), null, null)).definition();
+        return await(async.tables().createLike(TableName.parse(table), describeTable(model), null, null))
+                .definition();
     }
 
     public TableDefinition describeTable(String table) {
@@ -204,6 +206,29 @@ public final class Tidewater implements AutoCloseable {
 
     public void dropTable(String table) {
         await(async.tables().drop(TableName.parse(table)));
+    }
+
+    /** From now on, the table's rows are removed once the time in that column is older than {@code keep}. */
+    public TableDefinition setRetention(String table, String column, Duration keep) {
+        return changeTable(table, new DefinitionChange.SetRetention(new Retention.ByName(column, keep.toMillis())));
+    }
+
+    public TableDefinition clearRetention(String table) {
+        return changeTable(table, new DefinitionChange.SetRetention(null));
+    }
+
+    /** The namespace's new tables that have this column are given this retention. It changes no table that exists. */
+    public NamespaceRules setDefaultRetention(String namespace, String column, Duration keep) {
+        return await(async.namespaces().setDefaultRetention(namespace, new Retention.ByName(column, keep.toMillis())));
+    }
+
+    public NamespaceRules clearDefaultRetention(String namespace) {
+        return await(async.namespaces().setDefaultRetention(namespace, null));
+    }
+
+    /** Copies the default to the tables that have its column, and returns their names. Only {@code overwrite} replaces a table's own. */
+    public List<TableName> applyDefaultRetention(String namespace, boolean overwrite) {
+        return await(async.namespaces().apply(await(async.namespaces().planRetention(namespace, overwrite))));
     }
 
     public NamespaceRules describeNamespace(String namespace) {

@@ -413,6 +413,45 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Receipts'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/namespaces/{namespace}/retention:
+    parameters: [{$ref: '#/components/parameters/namespace'}]
+    put:
+      operationId: setDefaultRetention
+      summary: Sets the retention that its new tables are given.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Retention'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
+    delete:
+      operationId: clearDefaultRetention
+      summary: Removes that default.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/namespaces/{namespace}/apply-retention:
+    parameters: [{$ref: '#/components/parameters/namespace'}]
+    post:
+      operationId: applyDefaultRetention
+      summary: Copies the default to the tables that have its column.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Applying'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Applied'}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/status:
     get:
       operationId: status
@@ -519,6 +558,7 @@ components:
         - $ref: '#/components/schemas/StatusCall'
         - $ref: '#/components/schemas/TableStatsCall'
         - $ref: '#/components/schemas/TopCall'
+        - $ref: '#/components/schemas/SetDefaultRetentionCall'
         - $ref: '#/components/schemas/AdoptWritersCall'
         - $ref: '#/components/schemas/DescribeNamespaceCall'
         - $ref: '#/components/schemas/LimitNamespaceCall'
@@ -566,6 +606,7 @@ components:
           oneOf:
             - {required: [kind, column, to], properties: {kind: {const: rename_column}, column: {type: string}, to: {type: string}}}
             - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
+            - {required: [kind], properties: {kind: {const: set_retention}, retention: {$ref: '#/components/schemas/Retention'}}}
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
             - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
@@ -624,6 +665,14 @@ components:
         streams: {type: array, items: {$ref: '#/components/schemas/StreamState'}}
         transactions: {type: array, items: {$ref: '#/components/schemas/TransactionState'}}
         stopped_transactions: {type: array, items: {type: string}}
+    SetDefaultRetentionCall:
+      type: object
+      required: [op, namespace, from_revision]
+      properties:
+        op: {const: set_default_retention}
+        namespace: {type: string}
+        from_revision: {type: integer, format: int32}
+        retention: {$ref: '#/components/schemas/Retention'}
     ListTablesCall:
       type: object
       description: Lists in order the tables of the shard that holds the position.
@@ -925,6 +974,23 @@ components:
         namespace: {type: string}
         revision: {type: integer, format: int32}
         limit: {$ref: '#/components/schemas/RateLimit'}
+        retention: {$ref: '#/components/schemas/Retention'}
+    Retention:
+      type: object
+      required: [column, keep_millis]
+      properties:
+        column: {type: string}
+        keep_millis: {type: integer, format: int64}
+    Applying:
+      type: object
+      properties:
+        overwrite: {type: boolean}
+        dry_run: {type: boolean}
+    Applied:
+      type: object
+      required: [tables]
+      properties:
+        tables: {type: array, items: {$ref: '#/components/schemas/TableName'}}
     RateLimit:
       type: object
       properties:
@@ -1107,6 +1173,7 @@ components:
             writers_may_replace: {type: boolean}
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
             gaining: {type: object, properties: {'on': {type: boolean}}, description: Whether it gains the columns that writers bring.}
+            retention: {type: object, required: [field_id, keep_millis], properties: {field_id: {type: integer}, keep_millis: {type: integer, format: int64}}}
     BaseTable:
       type: object
       required: [metadata_key, timeline]
@@ -1307,6 +1374,8 @@ components:
         widen_column: {type: string}
         rename_column: {type: string}
         drop_column: {type: string}
+        set_retention: {$ref: '#/components/schemas/Retention'}
+        clear_retention: {type: boolean}
         allow_replace: {type: boolean}
         gain_columns: {type: boolean}
         type: {type: string}

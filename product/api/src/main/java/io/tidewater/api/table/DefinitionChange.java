@@ -2,6 +2,9 @@ package io.tidewater.api.table;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import org.jspecify.annotations.Nullable;
 
 /** What an admin asks of a table's definition. On the wire it is an object whose {@code kind} field names it. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
@@ -22,6 +25,22 @@ public sealed interface DefinitionChange {
                     .afterRename(readSchemaId, column, to)
                     .map(table::withRenaming)
                     .orElse(table);
+        }
+    }
+
+    /** Without a retention, the table keeps its rows for ever. */
+    @JsonTypeName("set_retention")
+    record SetRetention(Retention.@Nullable ByName retention) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            Retention bound =
+                    retention == null ? null : retention.boundTo(table.schemas().get(readSchemaId));
+            if (bound != null && table.schema().findField(bound.fieldId()).isEmpty()) {
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "that column of " + table.name() + " has been dropped since it was read");
+            }
+            return table.revised(table.rules().withRetention(bound));
         }
     }
 

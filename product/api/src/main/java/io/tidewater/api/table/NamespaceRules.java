@@ -1,28 +1,37 @@
 package io.tidewater.api.table;
 
+import io.tidewater.api.table.Retention.ByName;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an admin has decided for a namespace, which need not have any table yet.
  *
  * @param revision how often they have changed, so that a late copy of one change cannot undo the next
+ * @param retention only a default: a new table that has that column is given it, and no other table is affected
  */
 public record NamespaceRules(
-        String namespace, int revision, @Nullable RateLimit limit) {
+        String namespace,
+        int revision,
+        @Nullable RateLimit limit,
+        @Nullable ByName retention) {
 
     public NamespaceRules {
         TableName.requireNamespace(namespace);
     }
 
     public static NamespaceRules none(String namespace) {
-        return new NamespaceRules(namespace, 0, null);
+        return new NamespaceRules(namespace, 0, null, null);
     }
 
     public NamespaceRules withRevision(int other) {
-        return new NamespaceRules(namespace, other, limit);
+        return new NamespaceRules(namespace, other, limit, retention);
+    }
+
+    public NamespaceRules withRetention(@Nullable ByName other) {
+        return new NamespaceRules(namespace, revision, limit, other);
     }
 
     public NamespaceRules withLimit(@Nullable RateLimit other) {
-        return new NamespaceRules(namespace, revision, other);
+        return new NamespaceRules(namespace, revision, other, retention);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.api.table;
 import io.tidewater.api.schema.Schema;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an admin has decided for a table, apart from its columns. A rule names a column by its field id. Only the table's home
@@ -12,8 +13,13 @@ import java.util.Optional;
  * @param partitionings every one that the table has had, or none while its first holds as it was typed
  * @param writersMayReplace whether a commit may replace rows without the admin role
  */
-public record TableRules(int revision, List<Partitioning> partitionings, boolean writersMayReplace, Gaining gaining) {
-    public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER);
+public record TableRules(
+        int revision,
+        List<Partitioning> partitionings,
+        boolean writersMayReplace,
+        Gaining gaining,
+        @Nullable Retention retention) {
+    public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER, null);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
@@ -21,27 +27,39 @@ public record TableRules(int revision, List<Partitioning> partitionings, boolean
 
     /** Those that a new table with this schema takes over. They come from a client, so each is checked against it. */
     public TableRules forNewTable(Schema schema) {
-        return new TableRules(0, List.of(), writersMayReplace);
+        return new TableRules(
+                0,
+                List.of(),
+                writersMayReplace,
+                Gaining.NEVER.turned(gaining.on()),
+                retention == null ? null : retention.checkedAgainst(schema));
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
     public Optional<String> useOf(int fieldId) {
+        if (retention != null && retention.fieldId() == fieldId) {
+            return Optional.of("the table's retention goes by it");
+        }
         return Optional.empty();
     }
 
+    public TableRules withRetention(@Nullable Retention other) {
+        return new TableRules(revision, partitionings, writersMayReplace, gaining, other);
+    }
+
     TableRules withRevision(int other) {
-        return new TableRules(other, partitionings, writersMayReplace, gaining);
+        return new TableRules(other, partitionings, writersMayReplace, gaining, retention);
     }
 
     TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others, writersMayReplace, gaining);
+        return new TableRules(revision, others, writersMayReplace, gaining, retention);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
-        return new TableRules(revision, partitionings, allowed, gaining);
+        return new TableRules(revision, partitionings, allowed, gaining, retention);
     }
 
     public TableRules withGaining(Gaining other) {
-        return new TableRules(revision, partitionings, writersMayReplace, other);
+        return new TableRules(revision, partitionings, writersMayReplace, other, retention);
     }
 }

@@ -1,8 +1,5 @@
 package io.tidewater.api.wire;
 
-import io.tidewater.api.table.TableRules;
-import io.tidewater.api.transaction.TransactionState;
-import io.tidewater.api.table.StreamState;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -15,9 +12,13 @@ import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableRules;
 import io.tidewater.api.transaction.Part;
+import io.tidewater.api.transaction.TransactionState;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,13 @@ public sealed interface Call<R extends Reply> {
      * @param rules those of the table that {@code schema} was taken from, for a table that is to be like it
      */
     @JsonTypeName("create_table")
-    record CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy, @Nullable TableRules rules)
+    record CreateTable(
+            TableName table,
+            String tableId,
+            Schema schema,
+            int tablets,
+            List<String> partitionBy,
+            @Nullable TableRules rules)
             implements ToTablet<Reply.Table> {
 
         public CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy) {
@@ -137,6 +144,11 @@ public sealed interface Call<R extends Reply> {
 
     @JsonTypeName("describe_namespace")
     record DescribeNamespace(String namespace) implements ToNamespace<Reply.Namespace> {}
+
+    /** Sets or removes the retention that the namespace's new tables are given, in the way of {@link LimitNamespace}. */
+    @JsonTypeName("set_default_retention")
+    record SetDefaultRetention(String namespace, int fromRevision, Retention.@Nullable ByName retention)
+            implements ToNamespace<Reply.Namespace> {}
 
     /** Sets or lifts the limit, unless the rules have changed since that revision. It is answered once every shard has it. */
     @JsonTypeName("limit_namespace")
@@ -345,7 +357,14 @@ public sealed interface Call<R extends Reply> {
      * @param stoppedTransactions the names of those that were stopped after a loss. A stopped stream has the highest epoch
      */
     @JsonTypeName("adopt_writers")
-    record AdoptWriters(TableName table, String tableId, int tablet, List<StreamState> streams, List<TransactionState> transactions, List<String> stoppedTransactions) implements ToTablet<Reply.Done> {}
+    record AdoptWriters(
+            TableName table,
+            String tableId,
+            int tablet,
+            List<StreamState> streams,
+            List<TransactionState> transactions,
+            List<String> stoppedTransactions)
+            implements ToTablet<Reply.Done> {}
 
     /**
      * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.

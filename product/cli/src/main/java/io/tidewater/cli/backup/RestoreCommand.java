@@ -1,15 +1,12 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.cli.command.ClusterFlags;
-import io.tidewater.repair.restore.OneTable;
-import java.util.Objects;
-import java.time.Instant;
-import io.tidewater.api.time.Futures;
-import io.tidewater.cli.command.Session;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
+import io.tidewater.api.time.Futures;
 import io.tidewater.cli.command.Action;
+import io.tidewater.cli.command.ClusterFlags;
 import io.tidewater.cli.command.Exit;
+import io.tidewater.cli.command.Session;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
@@ -19,12 +16,15 @@ import io.tidewater.core.format.backup.Loss;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.Destination;
+import io.tidewater.repair.restore.OneTable;
 import io.tidewater.repair.restore.Restore;
 import io.tidewater.repair.restore.Sources;
 import io.tidewater.store.StripedBucket;
 import io.tidewater.store.s3.S3Store;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +37,7 @@ import picocli.CommandLine.Option;
         description = {
             "--store must never have been used. It changes nothing in --from, and is safe to kill and run again.",
             "If the source has lost something, it says what and exits with 1, unless it is given --yes.",
-"With --table it needs no --store, and talks to the cluster at --url."
+            "With --table it needs no --store, and talks to the cluster at --url."
         },
         footer = "tidewater restore --from \"$TIDEWATER_STORE-backup\" --store \"$TIDEWATER_STORE-restored\"")
 public final class RestoreCommand extends Action {
@@ -75,7 +75,10 @@ public final class RestoreCommand extends Action {
     @Option(names = "--table", paramLabel = "TABLE", description = "Bring only this table into the running cluster.")
     private @Nullable TableName table;
 
-    @Option(names = "--as", paramLabel = "TABLE", description = "Its name there, which must be free. Default: the same.")
+    @Option(
+            names = "--as",
+            paramLabel = "TABLE",
+            description = "Its name there, which must be free. Default: the same.")
     private @Nullable TableName newName;
 
     @Mixin
@@ -107,15 +110,25 @@ public final class RestoreCommand extends Action {
 
     private Exit restoreTable(TableName name, Terminal terminal) {
         TableName target = Objects.requireNonNullElse(newName, name);
-        try (S3Store origin = openOrigin(terminal); var job = new Job(terminal); var session = new Session(cluster, terminal)) {
+        try (S3Store origin = openOrigin(terminal);
+                var job = new Job(terminal);
+                var session = new Session(cluster, terminal)) {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
             Source source = Sources.any(origin.stripes(), origin::beside, shop);
             Long asOf = source.provenance().asOfMillis();
-            var restore = new TableRestore(session, terminal, target, asOf == null ? null : "the backup of " + Instant.ofEpochMilli(asOf));
+            var restore = new TableRestore(
+                    session, terminal, target, asOf == null ? null : "the backup of " + Instant.ofEpochMilli(asOf));
             TableRestore.Staged staged = Futures.await(OneTable.read(source, name, shop, restore::stage));
             restore.commit(staged);
-            return report(terminal, new TableReport(target, staged.rows(), asOf),
-                    "Restored " + name + (target.equals(name) ? "" : " as " + target) + " with " + Words.counted(staged.rows(), "row")
+            if (staged.source().rules().retention() != null) {
+                terminal.note(
+                        "Its retention was left off, so that no restored row expires. See `tidewater table retention`.");
+            }
+            return report(
+                    terminal,
+                    new TableReport(target, staged.rows(), asOf),
+                    "Restored " + name + (target.equals(name) ? "" : " as " + target) + " with "
+                            + Words.counted(staged.rows(), "row")
                             + (asOf == null ? "" : ", as of " + Units.instant(asOf)) + ".");
         }
     }

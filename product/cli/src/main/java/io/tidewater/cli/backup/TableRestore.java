@@ -1,25 +1,26 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.api.table.StreamState;
-import io.tidewater.client.table.Tables;
-import io.tidewater.api.table.TableName;
-import io.tidewater.repair.restore.OneTable;
-import java.util.Optional;
-import io.tidewater.cli.terminal.ProgressBar;
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import org.jspecify.annotations.Nullable;
+import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.api.wire.Call;
+import io.tidewater.cli.command.Session;
+import io.tidewater.cli.terminal.ProgressBar;
+import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.TransactionWriter;
 import io.tidewater.core.format.snapshot.SavedTransaction;
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.api.transaction.TransactionState;
-import java.util.List;
 import io.tidewater.repair.copy.TabletImage;
-import io.tidewater.api.wire.Call;
+import io.tidewater.repair.restore.OneTable;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
-import io.tidewater.cli.command.Session;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings one table into a running cluster, as a job would: it creates the table, stages the rows, and commits them in one step. So nothing
@@ -27,7 +28,11 @@ import io.tidewater.cli.command.Session;
  *
  * @param backup names the backup, unless the source is a cluster, whose state has no name
  */
-record TableRestore(Session session, Terminal terminal, TableName target, @Nullable String backup) {
+record TableRestore(
+        Session session,
+        Terminal terminal,
+        TableName target,
+        @Nullable String backup) {
     /** Their names and cursors fit in one call. */
     private static final int WRITERS_AT_ONCE = 100;
 
@@ -38,19 +43,30 @@ record TableRestore(Session session, Terminal terminal, TableName target, @Nulla
         TableDefinition model = source.image().definition();
         String name = "restore-" + model.id();
         Tables tables = session.tables();
-        Tables.Creation creation = session.await(tables.unlessItExists(target, () -> tables.createLike(target, model, null, null)));
+        Tables.Creation creation =
+                session.await(tables.unlessItExists(target, () -> tables.createLike(target, model, null, null)));
         TableDefinition table = creation.table().definition();
-        Optional<TransactionState> earlier = session.await(session.transactions().list(target)).stream().filter(each -> each.name().equals(name)).findFirst();
+        Optional<TransactionState> earlier = session
+                .await(session.transactions().list(target))
+                .stream()
+                .filter(each -> each.name().equals(name))
+                .findFirst();
         if (backup != null && earlier.filter(run -> backup.equals(run.cursor())).isPresent()) {
             return new Staged(null, earlier.orElseThrow().rows(), model);
         }
-        if (!creation.isNew() && !(isShapedLike(table, model) && earlier.map(run -> run.commits() == 0).orElseGet(this::isUnused))) {
-            throw new TidewaterException(ErrorCode.TABLE_EXISTS, "table \"" + target + "\" already exists. Give another name with --as, or drop it first");
+        if (!creation.isNew()
+                && !(isShapedLike(table, model)
+                        && earlier.map(run -> run.commits() == 0).orElseGet(this::isUnused))) {
+            throw new TidewaterException(
+                    ErrorCode.TABLE_EXISTS,
+                    "table \"" + target + "\" already exists. Give another name with --as, or drop it first");
         }
         TransactionWriter writer = session.await(session.transactions().open(target, name));
         if (writer.commits() > 0 || !writer.table().id().equals(table.id())) {
             throw new TidewaterException(ErrorCode.TABLE_EXISTS, "someone else has just restored or created " + target);
         }
+        // The rows may be wanted just because they have expired.
+        session.await(tables.change(table, new DefinitionChange.SetRetention(null)));
         source.image().tablets().forEach(tablet -> adoptWriters(tablet, table));
 
         var bar = new ProgressBar(terminal, "Staging", 0);
@@ -71,7 +87,9 @@ record TableRestore(Session session, Terminal terminal, TableName target, @Nulla
     }
 
     private static boolean isShapedLike(TableDefinition table, TableDefinition model) {
-        return !table.id().equals(model.id()) && table.schema().equals(model.schema()) && table.tablets() == model.tablets();
+        return !table.id().equals(model.id())
+                && table.schema().equals(model.schema())
+                && table.tablets() == model.tablets();
     }
 
     /** As a run leaves it that is killed right after the creation. */
@@ -86,11 +104,19 @@ record TableRestore(Session session, Terminal terminal, TableName target, @Nulla
         tablet.streams().stream()
                 .map(stream -> new StreamState(stream.name(), 0, stream.nextOffset(), stream.cursor(), stream.epoch()))
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
-                .forEach(some -> session.await(session.call(new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of()))));
+                .forEach(some -> session.await(session.call(
+                        new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of()))));
         tablet.transactions().stream()
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
-                .forEach(some -> session.await(session.call(new Call.AdoptWriters(target, table.id(), tablet.index(), List.of(),
+                .forEach(some -> session.await(session.call(new Call.AdoptWriters(
+                        target,
+                        table.id(),
+                        tablet.index(),
+                        List.of(),
                         some.stream().map(SavedTransaction::state).toList(),
-                        some.stream().filter(SavedTransaction::stopped).map(SavedTransaction::name).toList()))));
+                        some.stream()
+                                .filter(SavedTransaction::stopped)
+                                .map(SavedTransaction::name)
+                                .toList()))));
     }
 }

@@ -1,10 +1,8 @@
 package io.tidewater.cli.table;
 
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.TableDefinition;
-import java.util.Objects;
-import java.nio.file.Files;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.command.ClientAction;
@@ -16,9 +14,11 @@ import io.tidewater.cli.rows.Notes;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.table.Tables;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,11 @@ final class CreateCommand extends ClientAction {
     @Option(names = "--columns", paramLabel = "LIST", description = "Each column's name, type and optional `not null`.")
     private @Nullable String columns;
 
-    @Option(names = "--like", paramLabel = "FILE|TABLE", description = "Take the columns from a file, or all but the rows and writers from a table. A file of that name comes first.")
+    @Option(
+            names = "--like",
+            paramLabel = "FILE|TABLE",
+            description =
+                    "Take the columns from a file, or all but the rows and writers from a table. A file of that name comes first.")
     private @Nullable Path like;
 
     @Option(
@@ -77,13 +81,18 @@ final class CreateCommand extends ClientAction {
                 ? session.await(session.tables().unlessItExists(table, create))
                 : new Tables.Creation(session.await(create.get()), true);
         var described = Description.of(outcome.table());
+        if (outcome.isNew() && described.retention() != null) {
+            terminal.note("It keeps its rows for only " + RetentionFlags.textOf(described.retention())
+                    + ". See `tidewater table retention`.");
+        }
         return report(
                 terminal,
                 described,
                 (outcome.isNew() ? "Created " + table : table + " exists already") + ".\n\n" + described.columnList());
     }
 
-    private Supplier<CompletableFuture<Reply.Table>> creation(List<String> transforms, Session session, Terminal terminal) throws IOException {
+    private Supplier<CompletableFuture<Reply.Table>> creation(
+            List<String> transforms, Session session, Terminal terminal) throws IOException {
         if (like != null && columns == null && !Files.exists(like) && TableName.isValid(like.toString())) {
             TableDefinition model = describe(TableName.parse(like.toString()), session);
             return () -> session.tables().createLike(table, model, tablets, transforms.isEmpty() ? null : transforms);
@@ -97,7 +106,8 @@ final class CreateCommand extends ClientAction {
         try {
             return session.await(model, session.tables().describe(model)).definition();
         } catch (TidewaterException e) {
-            throw new TidewaterException(e.code(), "there is no file " + model + ", and as a table: " + e.getMessage(), e);
+            throw new TidewaterException(
+                    e.code(), "there is no file " + model + ", and as a table: " + e.getMessage(), e);
         }
     }
 

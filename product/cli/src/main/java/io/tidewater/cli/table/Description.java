@@ -2,6 +2,7 @@ package io.tidewater.cli.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidewater.api.table.Activity;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
@@ -19,6 +20,7 @@ record Description(
         int tablets,
         List<String> partitionBy,
         boolean gainsColumns,
+        Retention.@Nullable ByName retention,
         int schemaId,
         List<Column> columns,
         @Nullable Long snapshotId,
@@ -39,6 +41,9 @@ record Description(
                 table.tablets(),
                 table.partitionBy(),
                 table.rules().gaining().on(),
+                table.rules().retention() == null
+                        ? null
+                        : table.rules().retention().namedIn(table.schema()),
                 table.schemaId(),
                 table.schema().fields().stream()
                         .map(field -> new Column(
@@ -63,6 +68,7 @@ record Description(
                 .row("tablets", tablets)
                 .row("partitioned by", partitionBy.isEmpty() ? "-" : String.join(", ", partitionBy))
                 .row("gains columns", gainsColumns ? "yes" : "no")
+                .row("retention", RetentionFlags.textOf(retention))
                 .row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
         if (stats != null) {

@@ -22,6 +22,7 @@ public final class TableCommand implements Group {
                 DropColumnCommand.class,
                 AllowReplaceCommand.class,
                 GainColumnsCommand.class,
+                RetentionCommand.class,
                 DropCommand.class,
                 LocationsCommand.class);
     }

@@ -1,13 +1,20 @@
 package io.tidewater.client.table;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +22,18 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes namespaces' rules. A change holds throughout the cluster when its future completes. Thread-safe. */
 public final class Namespaces {
     private final Caller caller;
+    private final Tables tables;
 
-    public Namespaces(Caller caller) {
+    /** A namespace's default, and the tables that are to be given it. */
+    public record RetentionPlan(Retention.ByName retention, List<TableDefinition> tables) {
+
+        public List<TableName> names() {
+            return tables.stream().map(TableDefinition::name).toList();
+        }
+    }
+
+    public Namespaces(Caller caller, Scheduler scheduler) {
+        this.tables = new Tables(caller, scheduler);
         this.caller = caller;
     }
 
@@ -30,6 +47,59 @@ public final class Namespaces {
                 caller,
                 operation -> change(
                         operation, namespace, read -> new Call.LimitNamespace(namespace, read.revision(), limit)));
+    }
+
+    /** Sets or removes the retention that new tables are given. It changes no table that exists. */
+    public CompletableFuture<NamespaceRules> setDefaultRetention(
+            String namespace, Retention.@Nullable ByName retention) {
+        return Operation.run(
+                caller,
+                operation -> change(
+                        operation,
+                        namespace,
+                        read -> new Call.SetDefaultRetention(namespace, read.revision(), retention)));
+    }
+
+    /**
+     * Finds the tables that the default could be copied to. Nothing changes.
+     *
+     * @param overwrite includes those that have a retention already
+     */
+    public CompletableFuture<RetentionPlan> planRetention(String namespace, boolean overwrite) {
+        return Operation.run(
+                caller,
+                operation -> describe(operation, namespace).thenCompose(rules -> {
+                    Retention.ByName usual = rules.retention();
+                    if (usual == null) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_REQUEST, "namespace " + namespace + " has no default retention");
+                    }
+                    return operation
+                            .adopt(tables.forEachIn(namespace, tables::describe))
+                            .thenApply(all -> new RetentionPlan(
+                                    usual,
+                                    all.stream()
+                                            .map(Reply.Table::definition)
+                                            .filter(table -> usual.fits(table.schema()))
+                                            .filter(table -> table.rules().retention() == null
+                                                    || (overwrite
+                                                            && !usual.boundTo(table.schema())
+                                                                    .equals(table.rules()
+                                                                            .retention())))
+                                            .toList()));
+                }));
+    }
+
+    /** Gives just those tables the retention, by the columns that they had when it was planned, and returns their names. */
+    public CompletableFuture<List<TableName>> apply(RetentionPlan plan) {
+        var change = new DefinitionChange.SetRetention(plan.retention());
+        return Operation.run(
+                caller,
+                operation -> operation
+                        .adopt(tables.forEach(plan.tables(), table -> tables.change(table, change)))
+                        .thenApply(changed -> changed.stream()
+                                .map(reply -> reply.definition().name())
+                                .toList()));
     }
 
     private static CompletableFuture<NamespaceRules> describe(Caller caller, String namespace) {

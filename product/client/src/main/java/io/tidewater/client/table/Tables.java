@@ -1,6 +1,5 @@
 package io.tidewater.client.table;
 
-import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -17,6 +16,7 @@ import io.tidewater.protocol.routing.Ids;
 import io.tidewater.protocol.routing.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -46,8 +46,15 @@ public final class Tables {
     }
 
     /** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
-    public CompletableFuture<Reply.Table> createLike(TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
-        return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), model.schema(), Objects.requireNonNullElse(tablets, model.tablets()), Objects.requireNonNullElse(partitionBy, model.partitionBy()), model.rules()));
+    public CompletableFuture<Reply.Table> createLike(
+            TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
+        return caller.call(new Call.CreateTable(
+                table,
+                Ids.draw(scheduler),
+                model.schema(),
+                Objects.requireNonNullElse(tablets, model.tablets()),
+                Objects.requireNonNullElse(partitionBy, model.partitionBy()),
+                model.rules()));
     }
 
     /** Gives what {@code create} makes, or else the table that has the name, as it is. */
@@ -84,20 +91,25 @@ public final class Tables {
                                 throw new TidewaterException(
                                         ErrorCode.NO_SUCH_TABLE, "namespace " + namespace + " has no tables");
                             }
-                            var results = new ArrayList<T>();
-                            CompletableFuture<Void> done = Futures.done();
-                            for (int first = 0; first < names.size(); first += TABLES_AT_ONCE) {
-                                List<TableName> some =
-                                        names.subList(first, Math.min(names.size(), first + TABLES_AT_ONCE));
-                                done = done.thenComposeAsync(
-                                                earlier -> operation.all(some.stream()
-                                                        .map(table -> unlessDropped(operation.adopt(work.apply(table))))
-                                                        .toList()),
-                                                scheduler)
-                                        .thenAccept(each -> each.forEach(result -> result.ifPresent(results::add)));
-                            }
-                            return done.thenApply(all -> List.copyOf(results));
+                            return operation.adopt(forEach(names, work));
                         }));
+    }
+
+    <S, T> CompletableFuture<List<T>> forEach(List<S> tables, Function<S, CompletableFuture<T>> work) {
+        return Operation.run(caller, operation -> {
+            var results = new ArrayList<T>();
+            CompletableFuture<Void> done = Futures.done();
+            for (int first = 0; first < tables.size(); first += TABLES_AT_ONCE) {
+                List<S> some = tables.subList(first, Math.min(tables.size(), first + TABLES_AT_ONCE));
+                done = done.thenComposeAsync(
+                                earlier -> operation.all(some.stream()
+                                        .map(table -> unlessDropped(operation.adopt(work.apply(table))))
+                                        .toList()),
+                                scheduler)
+                        .thenAccept(each -> each.forEach(result -> result.ifPresent(results::add)));
+            }
+            return done.thenApply(all -> List.copyOf(results));
+        });
     }
 
     private static <T> CompletableFuture<Optional<T>> unlessDropped(CompletableFuture<T> work) {

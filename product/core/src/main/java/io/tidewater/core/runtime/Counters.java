@@ -20,6 +20,7 @@ public final class Counters {
         PASSES_COPIED("Passes that left values uncompressed, because checkpoints queued for the cores"),
         PASSES_FAILED("Passes that failed and will be tried again"),
         MERGED_ROWS("Rows added to base tables"),
+        EXPIRED_ROWS("Rows removed from base tables by their retention"),
         PUBLISHES("Versions of base tables published"),
         REWRITES("Rounds of base-table maintenance committed"),
         PACKS("Packs written"),

@@ -34,6 +34,7 @@ import io.tidewater.core.shard.pack.Packer;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
+import io.tidewater.core.table.Expirer;
 import io.tidewater.core.table.Maintainer;
 import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
@@ -96,6 +97,7 @@ public final class Shard {
         var publisher = new Publisher(context, waiters);
         merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
         var maintainer = new Maintainer(context, leases.workers(), publisher);
+        new Expirer(context, maintainer).start();
         mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher);
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
@@ -219,7 +221,7 @@ public final class Shard {
             case Call.OpenStream call -> streams.open(call, request.reply());
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
-case Call.AdoptWriters call -> streams.adopt(call);
+            case Call.AdoptWriters call -> streams.adopt(call);
             case Call.OpenTransaction call -> transactions.open(call);
             case Call.CommitParts call -> transactions.commit(call);
             case Call.ListTransactions call -> transactions.list(call);
@@ -236,6 +238,9 @@ case Call.AdoptWriters call -> streams.adopt(call);
             case Call.MeasureTablet call -> stats.ofTablet(call);
             case Call.MeasureShard call -> stats.ofShard(call);
             case Call.DescribeNamespace call -> namespaces.describe(call);
+            case Call.SetDefaultRetention call ->
+                namespaces.change(
+                        call.namespace(), call.fromRevision(), rules -> rules.withRetention(call.retention()));
             case Call.LimitNamespace call ->
                 namespaces.change(call.namespace(), call.fromRevision(), rules -> rules.withLimit(call.limit()));
             case Call.InstallNamespace call -> namespaces.install(call);

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard;
 
-import java.util.Set;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -26,6 +25,7 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +104,14 @@ final class StreamCalls {
         Set<String> stopped = Set.copyOf(call.stoppedTransactions());
         var record = new LogRecord.Adopted(
                 new TabletRef(call.table(), call.tableId(), call.tablet()),
-                call.streams().stream().map(each -> new LogRecord.AdoptedStream(each.name(), each.nextOffset(), each.cursor(), each.epoch())).toList(),
-                call.transactions().stream().map(each -> new LogRecord.AdoptedTransaction(each.name(), each.commits(), each.rows(), each.cursor(), stopped.contains(each.name()))).toList());
+                call.streams().stream()
+                        .map(each -> new LogRecord.AdoptedStream(
+                                each.name(), each.nextOffset(), each.cursor(), each.epoch()))
+                        .toList(),
+                call.transactions().stream()
+                        .map(each -> new LogRecord.AdoptedTransaction(
+                                each.name(), each.commits(), each.rows(), each.cursor(), stopped.contains(each.name())))
+                        .toList());
         return context.log().submit(record, Pace.NOW).thenApply(Replies::of);
     }
 

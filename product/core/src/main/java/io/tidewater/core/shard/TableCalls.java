@@ -1,11 +1,12 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.api.table.TableRules;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableRules;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -63,11 +64,12 @@ final class TableCalls {
 
     CompletableFuture<Reply> create(Call.CreateTable call) {
         var definition = new TableDefinition(
-                call.table(),
-                call.tableId(),
-                call.tablets(),
-                List.of(call.schema().validate()),
-                call.partitionBy()).revised(rulesFor(call));
+                        call.table(),
+                        call.tableId(),
+                        call.tablets(),
+                        List.of(call.schema().validate()),
+                        call.partitionBy())
+                .revised(rulesFor(call));
         CompletableFuture<Void> logged = manifest.named(call.table(), 0) == null
                 ? logCreation(placed(definition))
                 : context.log().barrier(Pace.NOW);
@@ -85,7 +87,11 @@ final class TableCalls {
     }
 
     private TableRules rulesFor(Call.CreateTable call) {
-        return call.rules() == null ? TableRules.NONE : call.rules().forNewTable(call.schema());
+        TableRules given = call.rules() == null ? TableRules.NONE : call.rules().forNewTable(call.schema());
+        Retention.ByName usual = manifest.rulesOf(call.table().namespace()).retention();
+        return given.retention() == null && usual != null && usual.fits(call.schema())
+                ? given.withRetention(usual.boundTo(call.schema()))
+                : given;
     }
 
     /** A creation that meets a lost bucket is sent again, and by then the bucket is known to be silent. */

@@ -1,34 +1,35 @@
 package io.tidewater.repair.restore;
 
-import io.tidewater.core.pack.CheckedRange;
-import io.tidewater.lake.object.LakeStore;
-import java.util.ArrayList;
-import io.tidewater.api.table.TableName;
-import io.tidewater.api.rows.Projections;
-import java.util.function.Consumer;
-import io.tidewater.repair.copy.Workshop;
-import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.error.TidewaterException;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.repair.copy.Unreadable;
-import io.tidewater.repair.copy.TableImage;
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.format.backup.Loss;
-import io.tidewater.repair.copy.Source;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Projections;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.Generation;
-import io.tidewater.core.port.BaseCopier;
-import io.tidewater.core.format.record.SavedNamespace;
-import java.util.Collection;
-import io.tidewater.core.pack.UnmergedRows;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.function.Function;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
-import io.tidewater.repair.copy.TabletImage;
-import java.util.Set;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.core.format.record.SavedNamespace;
+import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.port.BaseCopier;
+import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.TableImage;
+import io.tidewater.repair.copy.TabletImage;
+import io.tidewater.repair.copy.Unreadable;
+import io.tidewater.repair.copy.Workshop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** One table of a source, as rows, for bringing it into a cluster that runs. Its methods block. */
 public final class OneTable {
     private static final long HANDFUL_BYTES = 32 << 20;
@@ -47,7 +48,8 @@ public final class OneTable {
      * Gives the table to {@code reader}, on a thread that may block, and again if a running cluster replaces one of its objects before
      * that is read. It fails if the source lacks the table, or any part of it.
      */
-    public static <T> CompletableFuture<T> read(Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
+    public static <T> CompletableFuture<T> read(
+            Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
         var search = new Search<>(name, shop, reader);
         return source.copyTo(search).thenApply(_ -> search.outcome());
     }
@@ -62,15 +64,18 @@ public final class OneTable {
         for (TabletImage tablet : image.tablets()) {
             for (Generation generation : tablet.generations()) {
                 List<CheckedRange> ranges = Futures.await(LakeStore.inTurns(generation.packed(), this::fetch));
-                UnmergedRows.batches(table, generation, ranges, shop.lake().blocks()).forEachRemaining(take);
+                UnmergedRows.batches(table, generation, ranges, shop.lake().blocks())
+                        .forEachRemaining(take);
             }
         }
         for (List<BaseCopier.File> files : inHandfuls(dataFiles())) {
-            List<byte[]> contents = Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
+            List<byte[]> contents =
+                    Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
             for (int i = 0; i < files.size(); i++) {
                 ParquetReader.ofDataFile(files.get(i).key(), files.get(i).rows(), contents.get(i))
                         .batches(table.schema(), contents.get(i))
-                        .forEachRemaining(stored -> Projections.inSlices(stored, table.schema()).forEachRemaining(take));
+                        .forEachRemaining(stored ->
+                                Projections.inSlices(stored, table.schema()).forEachRemaining(take));
             }
         }
     }
@@ -78,7 +83,9 @@ public final class OneTable {
     private List<BaseCopier.File> dataFiles() {
         var files = new ArrayList<BaseCopier.File>();
         if (image.hasBase()) {
-            files.addAll(Futures.await(shop.bases().outline(image.base().metadataKey(), key -> batch.fetchChecked(key, shop))).files());
+            files.addAll(Futures.await(
+                            shop.bases().outline(image.base().metadataKey(), key -> batch.fetchChecked(key, shop)))
+                    .files());
         }
         image.mergedFiles().forEach(file -> files.add(new BaseCopier.File(file.key(), file.rows(), file.sizeBytes())));
         return files;
@@ -100,7 +107,10 @@ public final class OneTable {
     }
 
     private CompletableFuture<CheckedRange> fetch(Generation.PackRange range) {
-        return Unreadable.ifDamaged(range.key(), batch.fetchRange(range.key(), range.offset(), range.length()).thenApplyAsync(bytes -> new CheckedRange(range.key(), bytes), shop.background()));
+        return Unreadable.ifDamaged(
+                range.key(),
+                batch.fetchRange(range.key(), range.offset(), range.length())
+                        .thenApplyAsync(bytes -> new CheckedRange(range.key(), bytes), shop.background()));
     }
 
     private static final class Search<T> implements Source.Sink {
@@ -152,7 +162,8 @@ public final class OneTable {
         T outcome() {
             T found = result;
             for (Loss loss : losses) {
-                if (loss.tables().contains(name) || (found == null && loss.tables().isEmpty())) {
+                if (loss.tables().contains(name)
+                        || (found == null && loss.tables().isEmpty())) {
                     throw notWhole(loss.what());
                 }
             }
@@ -163,8 +174,10 @@ public final class OneTable {
         }
 
         private TidewaterException notWhole(String why) {
-            return new TidewaterException(ErrorCode.CORRUPT, "the source does not hold all of " + name + ": " + why
-                    + ". To save what is left, restore the whole source to a new prefix with --yes, and take the table from there");
+            return new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the source does not hold all of " + name + ": " + why
+                            + ". To save what is left, restore the whole source to a new prefix with --yes, and take the table from there");
         }
     }
 }

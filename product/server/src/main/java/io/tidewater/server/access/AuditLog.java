@@ -65,8 +65,14 @@ public final class AuditLog {
     private static boolean isLogged(Call<?> call) {
         return switch (call) {
             case Call.ChangeTable change -> !change.dryRun();
+            case Call.CreateTable create ->
+                create.rules() != null && create.rules().retention() != null;
             case Call.CommitParts commit -> commit.replace() != null;
-            case Call.LimitNamespace _, Call.DropTable _, Call.BeginDelete _, Call.DeleteRows _ -> true;
+            case Call.SetDefaultRetention _,
+                    Call.LimitNamespace _,
+                    Call.DropTable _,
+                    Call.BeginDelete _,
+                    Call.DeleteRows _ -> true;
             default -> false;
         };
     }

@@ -1,7 +1,5 @@
 package io.tidewater.server.calls;
 
-import io.tidewater.api.table.StreamState;
-import io.tidewater.api.transaction.TransactionState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.Limits;
@@ -9,8 +7,10 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
+import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.api.wire.Call;
 import java.util.HashSet;
 import java.util.List;
@@ -128,8 +128,14 @@ public final class CallRules {
                     top.namespaces().forEach(TableName::requireNamespace);
                 }
             }
+            case Call.SetDefaultRetention set -> {
+                TableName.requireNamespace(set.namespace());
+                if (set.retention() != null) {
+                    name("column", set.retention().column(), MAX_SHORT_TEXT);
+                }
+            }
             case Call.ToNamespace<?> to -> TableName.requireNamespace(to.namespace());
-case Call.AdoptWriters adopt -> writers(adopt);
+            case Call.AdoptWriters adopt -> writers(adopt);
             case Call.ConvertRows convert -> schema(convert.schema());
             case Call.DropTable drop -> tableId(drop.tableId());
             case Call.ListStreams list -> tableId(list.tableId());

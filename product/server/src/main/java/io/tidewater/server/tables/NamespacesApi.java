@@ -3,7 +3,10 @@ package io.tidewater.server.tables;
 import static io.tidewater.server.http.Handler.waiting;
 
 import io.tidewater.api.table.RateLimit;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.TableName;
 import io.tidewater.client.table.Namespaces;
+import io.tidewater.server.access.Role;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -15,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class NamespacesApi {
     private final ClientLogic client;
 
+    record Applying(boolean overwrite, boolean dryRun) {}
+
+    record Applied(List<TableName> tables) {}
+
     public NamespacesApi(ClientLogic client) {
         this.client = client;
     }
@@ -22,6 +29,14 @@ public final class NamespacesApi {
     public List<Endpoint> endpoints() {
         return List.of(
                 Endpoint.of("GET", "/v1/namespaces/{namespace}", waiting(this::describe)),
+                Endpoint.of(
+                        "PUT",
+                        "/v1/namespaces/{namespace}/retention",
+                        waiting(exchange ->
+                                retain(exchange, StrictReader.JSON.read(exchange.takeBody(), Retention.ByName.class)))),
+                Endpoint.of(
+                        "DELETE", "/v1/namespaces/{namespace}/retention", waiting(exchange -> retain(exchange, null))),
+                Endpoint.of("POST", "/v1/namespaces/{namespace}/apply-retention", waiting(this::applyRetention)),
                 Endpoint.of(
                         "PUT",
                         "/v1/namespaces/{namespace}/limit",
@@ -40,7 +55,23 @@ public final class NamespacesApi {
                 namespaces(exchange).limit(exchange.parameters().only().path("namespace"), limit)));
     }
 
+    private Answer retain(Exchange exchange, Retention.@Nullable ByName retention) {
+        String namespace = exchange.parameters().only().path("namespace");
+        return Answer.json(exchange.await(namespaces(exchange).setDefaultRetention(namespace, retention)));
+    }
+
+    private Answer applyRetention(Exchange exchange) {
+        String namespace = exchange.parameters().only().path("namespace");
+        exchange.grant().require(Role.ADMIN, namespace);
+        Applying how = StrictReader.JSON.read(exchange.takeBody(), Applying.class);
+        Namespaces.RetentionPlan plan = exchange.await(namespaces(exchange).planRetention(namespace, how.overwrite()));
+        return Answer.json(new Applied(
+                how.dryRun()
+                        ? plan.names()
+                        : exchange.await(namespaces(exchange).apply(plan))));
+    }
+
     private Namespaces namespaces(Exchange exchange) {
-        return new Namespaces(client.caller(exchange));
+        return new Namespaces(client.caller(exchange), client.scheduler());
     }
 }

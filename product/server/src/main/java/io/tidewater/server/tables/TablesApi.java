@@ -1,8 +1,5 @@
 package io.tidewater.server.tables;
 
-import io.tidewater.api.table.TableDefinition;
-import java.util.Objects;
-import java.util.stream.Stream;
 import static io.tidewater.server.http.Handler.waiting;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +8,8 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -25,9 +24,11 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that create, find, change and drop tables. */
@@ -38,7 +39,8 @@ public final class TablesApi {
     record NewTable(
             TableName table,
             @Nullable String columns,
-            @Nullable Schema schema, @Nullable TableName like,
+            @Nullable Schema schema,
+            @Nullable TableName like,
             @Nullable Integer tablets,
             @Nullable List<String> partitionBy,
             boolean ifNotExists) {}
@@ -49,6 +51,8 @@ public final class TablesApi {
             @Nullable String widenColumn,
             @Nullable String renameColumn,
             @Nullable String dropColumn,
+            Retention.@Nullable ByName setRetention,
+            boolean clearRetention,
             @Nullable Boolean allowReplace,
             @Nullable Boolean gainColumns,
             @Nullable String type,
@@ -59,6 +63,12 @@ public final class TablesApi {
             var changes = new ArrayList<DefinitionChange>();
             if (renameColumn != null) {
                 changes.add(new DefinitionChange.RenameColumn(renameColumn, needed("to", to)));
+            }
+            if (setRetention != null) {
+                changes.add(new DefinitionChange.SetRetention(setRetention));
+            }
+            if (clearRetention) {
+                changes.add(new DefinitionChange.SetRetention(null));
             }
             if (dropColumn != null) {
                 changes.add(new DefinitionChange.DropColumn(dropColumn));
@@ -98,7 +108,7 @@ public final class TablesApi {
     private Answer create(Exchange exchange) {
         exchange.parameters().only();
         NewTable wanted = StrictReader.JSON.read(exchange.takeBody(), NewTable.class);
-Supplier<CompletableFuture<Reply.Table>> create = creationOf(wanted, exchange);
+        Supplier<CompletableFuture<Reply.Table>> create = creationOf(wanted, exchange);
         if (!wanted.ifNotExists()) {
             return Answer.json(201, exchange.await(create.get()));
         }
@@ -107,16 +117,25 @@ Supplier<CompletableFuture<Reply.Table>> create = creationOf(wanted, exchange);
     }
 
     private Supplier<CompletableFuture<Reply.Table>> creationOf(NewTable wanted, Exchange exchange) {
-        if (Stream.of(wanted.columns(), wanted.schema(), wanted.like()).filter(Objects::nonNull).count() != 1) {
+        if (Stream.of(wanted.columns(), wanted.schema(), wanted.like())
+                        .filter(Objects::nonNull)
+                        .count()
+                != 1) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "give either \"columns\" or \"schema\" or \"like\"");
         }
         Tables tables = client.tables(exchange);
         if (wanted.like() != null) {
-            TableDefinition model = exchange.await(tables.describe(wanted.like())).definition();
+            TableDefinition model =
+                    exchange.await(tables.describe(wanted.like())).definition();
             return () -> tables.createLike(wanted.table(), model, wanted.tablets(), wanted.partitionBy());
         }
-        Schema schema = wanted.columns() != null ? Schema.parse(wanted.columns()) : Objects.requireNonNull(wanted.schema());
-        return () -> tables.create(wanted.table(), schema, requireNonNullElse(wanted.tablets(), 1), requireNonNullElse(wanted.partitionBy(), List.of()));
+        Schema schema =
+                wanted.columns() != null ? Schema.parse(wanted.columns()) : Objects.requireNonNull(wanted.schema());
+        return () -> tables.create(
+                wanted.table(),
+                schema,
+                requireNonNullElse(wanted.tablets(), 1),
+                requireNonNullElse(wanted.partitionBy(), List.of()));
     }
 
     private Answer list(Exchange exchange) {

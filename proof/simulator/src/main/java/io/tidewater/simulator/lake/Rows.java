@@ -5,6 +5,8 @@ import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.simulator.world.Host;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -20,6 +22,9 @@ public final class Rows {
     /** For rows that must take up memory and bandwidth. Their ballast is not checked. */
     public static final Schema HEAVY_SCHEMA = Schema.parse("id long not null, ballast binary not null");
 
+    /** For rows that expire. Each one's time is {@link #timeOf} its id. */
+    public static final Schema TIMED_SCHEMA = Schema.parse("id long not null, at timestamptz not null");
+
     /** What a row with a wrong value is reduced to. No writer sends it. */
     public static final long DAMAGED = -1;
 
@@ -29,7 +34,23 @@ public final class Rows {
         return schema.addColumn("column " + schema.highestId() + " by " + author, Type.LONG);
     }
 
+    public static Instant timeOf(long id) {
+        return Instant.ofEpochMilli(Host.FIRST_WALL_MILLIS).plusSeconds(id);
+    }
+
+    static RowBatch timed(Schema schema, long[] ids) {
+        RowBatchBuilder rows = RowBatch.builder(schema, ids.length);
+        for (long id : ids) {
+            rows.column(0).appendLong(id);
+            rows.column(1).append(timeOf(id));
+        }
+        return rows.build();
+    }
+
     public static RowBatch batch(Schema schema, long firstId, int count) {
+        if (schema.field(1).type().equals(Type.TIMESTAMPTZ)) {
+            return timed(schema, LongStream.range(firstId, firstId + count).toArray());
+        }
         RowBatchBuilder rows = RowBatch.builder(schema, count);
         int width = schema.highestId();
         for (long id = firstId; id < firstId + count; id++) {
@@ -60,6 +81,11 @@ public final class Rows {
     }
 
     private static long idOf(RowBatch batch, int row) {
+        if (batch.get(row, 0) instanceof Long timed
+                && batch.get(row, 1) instanceof Instant at
+                && at.equals(timeOf(timed))) {
+            return timed;
+        }
         if (batch.schema().equals(HEAVY_SCHEMA) && batch.get(row, 0) instanceof Long heavy) {
             return heavy;
         }

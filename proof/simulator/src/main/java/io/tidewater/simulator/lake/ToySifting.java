@@ -1,9 +1,6 @@
 package io.tidewater.simulator.lake;
 
 import io.tidewater.api.filter.Filter;
-import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.rows.RowBatchBuilder;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Removal;
 import io.tidewater.lake.stamp.Stamps;
@@ -16,7 +13,6 @@ import java.util.stream.Stream;
 
 /** A round of a removal from a {@link ToyLake} table: what becomes of each file that it changes. Filters may name only {@code id}. */
 record ToySifting(Map<String, List<Piece>> pieces, boolean more) implements Lake.Sifted {
-    private static final Schema IDS = new Schema(List.of(Rows.FIRST_SCHEMA.field("id")));
 
     /** @param dropped whether the change drops it */
     record Piece(Lake.Upload file, Stamps stamps, boolean dropped) {}
@@ -59,10 +55,8 @@ record ToySifting(Map<String, List<Piece>> pieces, boolean more) implements Lake
     }
 
     static BitSet passing(long[] ids, Filter filter) {
-        RowBatchBuilder rows = RowBatch.builder(IDS, ids.length);
-        Arrays.stream(ids).forEach(rows.column(0)::appendLong);
         var passed = new BitSet();
-        Arrays.stream(filter.matchingRows(rows.build())).forEach(passed::set);
+        Arrays.stream(filter.matchingRows(Rows.timed(Rows.TIMED_SCHEMA, ids))).forEach(passed::set);
         return passed;
     }
 

@@ -28,7 +28,7 @@ class RateLimitTest {
     @AutoClose
     final Story story = new Story(Story.hasty().shards(6), 1);
 
-    private final Namespaces namespaces = new Namespaces(story.client.router());
+    private final Namespaces namespaces = new Namespaces(story.client.router(), story.client.host());
     private final Map<TableName, Integer> stored = new TreeMap<>();
     private boolean stopped;
 

@@ -273,11 +273,14 @@ public sealed interface LogRecord {
     record Ruled(SavedNamespace namespace) implements LogRecord {}
 
     /** Takes over the streams and transactions of the table that this one is being restored from, all or none. */
-    record Adopted(TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions) implements OfTablet {}
+    record Adopted(TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions)
+            implements OfTablet {}
 
-    record AdoptedStream(String name, long nextOffset, @Nullable String cursor, long epoch) {}
+    record AdoptedStream(
+            String name, long nextOffset, @Nullable String cursor, long epoch) {}
 
-    record AdoptedTransaction(String name, long commits, long rows, @Nullable String cursor, boolean stopped) {}
+    record AdoptedTransaction(
+            String name, long commits, long rows, @Nullable String cursor, boolean stopped) {}
 
     /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
     record Ration(@Nullable Long bytes) implements LogRecord {}

@@ -2,6 +2,7 @@ package io.tidewater.core.format.record;
 
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
+import io.tidewater.api.table.Retention;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -18,7 +19,10 @@ public record SavedNamespace(
         int revision,
         @Nullable Long rowsPerSecond,
         @Nullable Long bytesPerSecond,
-        boolean spreading) {
+        boolean spreading,
+        @Nullable DefaultRetention retention) {
+
+    public record DefaultRetention(String column, long keepMillis) {}
 
     public static SavedNamespace of(NamespaceRules rules, boolean spreading) {
         RateLimit limit = rules.limit();
@@ -27,7 +31,11 @@ public record SavedNamespace(
                 rules.revision(),
                 limit == null ? null : limit.rowsPerSecond(),
                 limit == null ? null : limit.bytesPerSecond(),
-                spreading);
+                spreading,
+                rules.retention() == null
+                        ? null
+                        : new DefaultRetention(
+                                rules.retention().column(), rules.retention().keepMillis()));
     }
 
     /** The newest of each namespace, among those of any shards, for a state that every shard starts from. */
@@ -48,7 +56,8 @@ public record SavedNamespace(
         return new NamespaceRules(
                 name,
                 revision,
-                rowsPerSecond == null && bytesPerSecond == null ? null : new RateLimit(rowsPerSecond, bytesPerSecond));
+                rowsPerSecond == null && bytesPerSecond == null ? null : new RateLimit(rowsPerSecond, bytesPerSecond),
+                retention == null ? null : new Retention.ByName(retention.column, retention.keepMillis));
     }
 
     public boolean replaces(SavedNamespace old) {

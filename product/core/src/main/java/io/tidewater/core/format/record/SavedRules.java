@@ -3,6 +3,7 @@ package io.tidewater.core.format.record;
 import io.tidewater.api.table.Gaining;
 import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.api.table.Partitioning;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ public record SavedRules(
         int revision,
         List<SavedPartitioning> partitionings,
         boolean writersMayReplace,
-        @Nullable SavedGaining gaining) {
+        @Nullable SavedGaining gaining,
+        @Nullable SavedRetention retention) {
     public record SavedGaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
         static @Nullable SavedGaining of(Gaining now) {
             return now.equals(Gaining.NEVER)
@@ -28,6 +30,8 @@ public record SavedRules(
                             saved.on, saved.firstWaiting, saved.lastWaiting, saved.pausedAtMillis, saved.pauseMillis);
         }
     }
+
+    public record SavedRetention(int fieldId, long keepMillis) {}
 
     public record SavedPartitionTerm(int fieldId, String transform) {}
 
@@ -58,7 +62,12 @@ public record SavedRules(
                                 .map(SavedPartitioning::of)
                                 .toList(),
                         rules.writersMayReplace(),
-                        SavedGaining.of(rules.gaining()));
+                        SavedGaining.of(rules.gaining()),
+                        rules.retention() == null
+                                ? null
+                                : new SavedRetention(
+                                        rules.retention().fieldId(),
+                                        rules.retention().keepMillis()));
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -70,6 +79,9 @@ public record SavedRules(
                                 .map(SavedPartitioning::restore)
                                 .toList(),
                         saved.writersMayReplace,
-                        SavedGaining.restore(saved.gaining));
+                        SavedGaining.restore(saved.gaining),
+                        saved.retention == null
+                                ? null
+                                : new Retention(saved.retention.fieldId, saved.retention.keepMillis));
     }
 }

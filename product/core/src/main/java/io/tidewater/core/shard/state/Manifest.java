@@ -238,9 +238,9 @@ public final class Manifest implements LogState {
                         .orElseGet(() -> new Outcome.Held(
                                 tablet.transactions().named(hold.name()).state(), tablet.definition()));
             }
-case LogRecord.Adopted adopted -> {
-return adopt(adopted, tablet);
-}
+            case LogRecord.Adopted adopted -> {
+                return adopt(adopted, tablet);
+            }
             case LogRecord.Forget forget -> {
                 return tablet.transactions().forget(forget);
             }
@@ -368,14 +368,22 @@ return adopt(adopted, tablet);
     }
 
     private Outcome adopt(LogRecord.Adopted writers, Tablet tablet) {
-        if (writers.streams().stream().anyMatch(stream -> HashSpace.tabletOf(stream.name(), tablet.definition().tablets()) != tablet.index())) {
+        if (writers.streams().stream()
+                .anyMatch(stream ->
+                        HashSpace.tabletOf(stream.name(), tablet.definition().tablets()) != tablet.index())) {
             return new Outcome.Refused(ErrorCode.BAD_REQUEST, "one of those streams does not belong to " + tablet);
         }
-        if (!writers.streams().stream().allMatch(tablet.streams()::mayAdopt) || !writers.transactions().stream().allMatch(tablet.transactions()::mayAdopt)) {
-            return new Outcome.Refused(ErrorCode.STREAM_FENCED, "a stream or a transaction of " + tablet.ref().table() + " is in use, or further on than the source's. Stop its writers, drop the table, and restore it again");
+        if (!writers.streams().stream().allMatch(tablet.streams()::mayAdopt)
+                || !writers.transactions().stream().allMatch(tablet.transactions()::mayAdopt)) {
+            return new Outcome.Refused(
+                    ErrorCode.STREAM_FENCED,
+                    "a stream or a transaction of " + tablet.ref().table()
+                            + " is in use, or further on than the source's. Stop its writers, drop the table, and restore it again");
         }
         if (tablet.writerBytes() >= rationBytes()) {
-            return new Outcome.Refused(ErrorCode.LIMIT_EXCEEDED, "the node of " + tablet + " has no room for more streams. Drop tables or add nodes");
+            return new Outcome.Refused(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the node of " + tablet + " has no room for more streams. Drop tables or add nodes");
         }
         writers.streams().forEach(tablet.streams()::adopt);
         writers.transactions().forEach(tablet.transactions()::adopt);

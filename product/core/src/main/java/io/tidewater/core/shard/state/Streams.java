@@ -209,11 +209,21 @@ public final class Streams {
     /** An offset never goes back, so a late copy from an earlier try at the restore cannot undo a later one. */
     boolean mayAdopt(LogRecord.AdoptedStream stream) {
         StreamEntry old = copyOf(stream.name());
-        return old == null || ((old.writer().equals(NO_WRITER) || (isStopped(old) && stream.epoch() == Long.MAX_VALUE)) && old.nextOffset() <= stream.nextOffset());
+        return old == null
+                || ((old.writer().equals(NO_WRITER) || (isStopped(old) && stream.epoch() == Long.MAX_VALUE))
+                        && old.nextOffset() <= stream.nextOffset());
     }
 
     void adopt(LogRecord.AdoptedStream stream) {
-        put(new StreamEntry(stream.name(), stream.epoch() == Long.MAX_VALUE ? STOPPER : NO_WRITER, ++lastToken, stream.epoch(), stream.nextOffset(), new Place(stream.nextOffset(), 0), stream.cursor(), null));
+        put(new StreamEntry(
+                stream.name(),
+                stream.epoch() == Long.MAX_VALUE ? STOPPER : NO_WRITER,
+                ++lastToken,
+                stream.epoch(),
+                stream.nextOffset(),
+                new Place(stream.nextOffset(), 0),
+                stream.cursor(),
+                null));
     }
 
     Outcome delete(LogRecord.Delete delete, long atMillis) {

@@ -166,7 +166,8 @@ public final class Transactions {
     }
 
     void adopt(LogRecord.AdoptedTransaction from) {
-        put(new SavedTransaction(from.name(), 0, from.commits(), from.rows(), from.cursor(), List.of(), from.commits(), from.stopped()));
+        put(new SavedTransaction(
+                from.name(), 0, from.commits(), from.rows(), from.cursor(), List.of(), from.commits(), from.stopped()));
     }
 
     Outcome forget(LogRecord.Forget forget) {
