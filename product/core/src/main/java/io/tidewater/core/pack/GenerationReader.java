@@ -1,5 +1,6 @@
 package io.tidewater.core.pack;
 
+import java.util.stream.IntStream;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.PackRange;
@@ -53,17 +54,19 @@ public final class GenerationReader {
         if (ranges.isEmpty()) {
             return Futures.completed(List.of());
         }
-        return Futures.supplyAsync(
-                        () -> ranges.stream()
-                                .map(range -> Objects.requireNonNullElseGet(begun.get(range), () -> fetch(range)))
-                                .toList(),
-                        executor)
-                .thenCompose(Futures::all);
+        return cache.read(ranges, executor)
+                .thenCompose(cached -> Futures.all(IntStream.range(0, ranges.size())
+                .mapToObj(i -> Objects.requireNonNullElseGet(
+                        begun.get(ranges.get(i)), () -> checkOrFetch(ranges.get(i), cached.get(i))))
+                .toList()));
     }
 
     /** Reads the disk on the caller's thread if the range is cached. */
     public CompletableFuture<CheckedRange> fetch(PackRange range) {
-        Optional<byte[]> cached = cache.read(range.key(), range.offset(), range.length());
+        return checkOrFetch(range, cache.read(range.key(), range.offset(), range.length()));
+    }
+
+    private CompletableFuture<CheckedRange> checkOrFetch(PackRange range, Optional<byte[]> cached) {
         if (cached.isPresent()) {
             try {
                 return Futures.completed(new CheckedRange(range.key(), cached.get()));

@@ -1,5 +1,9 @@
 package io.tidewater.core.port;
 
+import io.tidewater.api.time.Futures;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import io.tidewater.api.table.Generation.PackRange;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +24,13 @@ public interface PackCache {
     boolean putSpare(String key, List<byte[]> pieces);
 
     Optional<byte[]> read(String key, long offset, int length);
+
+    /** Reads them all without blocking the caller. A cache that has no threads of its own uses the executor. */
+    default CompletableFuture<List<Optional<byte[]>>> read(List<PackRange> ranges, Executor executor) {
+        return Futures.supplyAsync(() -> ranges.stream()
+                .map(range -> read(range.key(), range.offset(), range.length()))
+                .toList(), executor);
+    }
 
     /** The pack will not be wanted again. */
     void evict(String key);

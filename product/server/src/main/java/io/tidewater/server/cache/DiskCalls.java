@@ -1,5 +1,6 @@
 package io.tidewater.server.cache;
 
+import io.tidewater.api.time.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +44,22 @@ final class DiskCalls {
                 : await(CompletableFuture.supplyAsync(call, threads), otherwise);
     }
 
+    /** The same, without waiting. */
+    <T> CompletableFuture<T> begin(Supplier<T> call, T otherwise) {
+        if (overdue.get() > 0 || threads.isShutdown()) {
+            return Futures.completed(otherwise);
+        }
+        CompletableFuture<T> made = Futures.supplyAsync(call, threads);
+        return made.copy().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS).exceptionally(failure -> {
+            if (failure instanceof TimeoutException) {
+                leave(made);
+            } else {
+                LOG.warn("A call to the cache's disk failed", failure.getCause());
+            }
+            return otherwise;
+        });
+    }
+
     /** For a call that must be made even if the disk hangs, though it is then not waited for. */
     void run(Runnable call) {
         CompletableFuture<Boolean> made =
@@ -57,16 +74,20 @@ final class DiskCalls {
         threads.shutdown();
     }
 
-    private <T> T await(CompletableFuture<T> call, T otherwise) {
-        try {
-            return call.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException e) {
+    private void leave(CompletableFuture<?> call) {
             if (overdue.getAndIncrement() == 0) {
                 LOG.warn(
                         "The cache's disk has not answered for {} s, so packs are read from the store until it does",
                         PATIENCE.toSeconds());
             }
             call.whenComplete((_, _) -> overdue.decrementAndGet());
+    }
+
+    private <T> T await(CompletableFuture<T> call, T otherwise) {
+        try {
+            return call.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            leave(call);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (ExecutionException e) {

@@ -1,5 +1,8 @@
 package io.tidewater.server.cache;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
+import io.tidewater.api.table.Generation.PackRange;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -144,13 +147,28 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     @Override
     public Optional<byte[]> read(String key, long offset, int length) {
-        Cached cached = find(key);
-        boolean held = cached != null && offset >= 0 && length >= 0 && offset + length <= cached.size();
-        Optional<byte[]> bytes = cached != null && held
-                ? disk.get(() -> read(key, cached.file(), offset, length), Optional.empty())
+        var range = new PackRange(key, offset, length);
+        return counted(holds(key) ? disk.get(() -> readIfHeld(range), Optional.empty()) : Optional.empty());
+    }
+
+    /** One of the disk's threads reads them all, and nobody waits for it. */
+    @Override
+    public CompletableFuture<List<Optional<byte[]>>> read(List<PackRange> ranges, Executor unused) {
+        List<Optional<byte[]>> none = Collections.nCopies(ranges.size(), Optional.empty());
+        return disk.begin(() -> ranges.stream().map(this::readIfHeld).toList(), none)
+                .thenApply(found -> found.stream().map(this::counted).toList());
+    }
+
+    private Optional<byte[]> counted(Optional<byte[]> found) {
+        (found.isPresent() ? hits : misses).increment();
+        return found;
+    }
+
+    private Optional<byte[]> readIfHeld(PackRange range) {
+        Cached cached = find(range.key());
+        return cached != null && range.offset() >= 0 && range.length() >= 0 && range.offset() + range.length() <= cached.size()
+                ? read(range.key(), cached.file(), range.offset(), range.length())
                 : Optional.empty();
-        (bytes.isPresent() ? hits : misses).increment();
-        return bytes;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidewater.server.cache;
 
+import io.tidewater.api.table.Generation.PackRange;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -114,6 +116,20 @@ class DiskPackCacheTest {
         }
     }
 
+    @Test
+    void rangesThatAreReadTogetherHitOrMissEachByItself() throws IOException {
+        try (var cache = new DiskPackCache(dir, 1000)) {
+            cache.put("pack", pack(0, 100));
+            var ranges = List.of(new PackRange("absent", 0, 1), new PackRange("pack", 0, 100), new PackRange("pack", 99, 2));
+
+            List<Optional<byte[]>> found = cache.read(ranges, Runnable::run).join();
+
+            assertThat(found).map(Optional::isPresent).containsExactly(false, true, false);
+            assertThat(found.get(1)).contains(pack(0, 100));
+            assertThat(List.of(cache.hits(), cache.misses())).containsExactly(1L, 2L);
+        }
+    }
+
     /** To open a named pipe blocks until its other end is opened, like any call on a disk that hangs. */
     @Test
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -125,7 +141,9 @@ class DiskPackCacheTest {
             assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
                     .isZero();
 
+            var unawaited = cache.read(List.of(new PackRange("stuck", 0, 1)), Runnable::run);
             assertThat(cache.read("stuck", 0, 1)).isEmpty();
+            assertThat(unawaited.join()).containsExactly(Optional.empty());
             cache.put("meanwhile", pack(1, 100));
             assertThat(cache.holds("meanwhile")).isFalse();
 
