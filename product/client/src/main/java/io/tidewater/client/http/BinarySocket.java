@@ -116,7 +116,7 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
 
     /** Tells the other end why, and does not wait for its answer. */
     protected final void close(WebSocketCloseStatus why) {
-        if (!ended) {
+        if (!ended && context().channel().isActive()) {
             endMessage();
             send(CLOSE, newMessage(Short.BYTES).writeShort(why.code()));
             ended = true;
