@@ -174,7 +174,7 @@ public final class NodeServer implements AutoCloseable {
                         threads.loop(),
                         threads.background(),
                         threads.chores(),
-                        threads.workers(),
+                        listener.afterHandshakes(threads.workers()),
                         Runtime.getRuntime().availableProcessors(),
                         store,
                         peers,

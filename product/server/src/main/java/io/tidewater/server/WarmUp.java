@@ -9,6 +9,8 @@ import io.tidewater.server.access.Tokens;
 import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.threads.HeapPages;
+import io.tidewater.server.threads.Priority;
+import io.tidewater.server.threads.Seats;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -41,6 +43,9 @@ final class WarmUp implements AutoCloseable {
                 } while (tabletsBehind(node) < LEAST_TABLETS);
                 LOG.info("Warming up, on a scratch node that has a store in memory");
                 play(settings.find(Options.TOKENS_FILE), directory.resolve("warm-up"), BURSTS);
+                Seats.deal("worker-");
+                Seats.deal("handshake-");
+                Priority.lowerOptimizingCompilerFurther();
                 HeapPages.touch();
                 LOG.info("Warmed up");
             } catch (InterruptedException stopping) {

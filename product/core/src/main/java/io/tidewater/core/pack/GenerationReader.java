@@ -1,6 +1,5 @@
 package io.tidewater.core.pack;
 
-import java.util.stream.IntStream;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.PackRange;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** Reads unmerged rows, from the local cache where it has them and otherwise from the store. Thread-safe. */
 public final class GenerationReader {
@@ -56,9 +56,9 @@ public final class GenerationReader {
         }
         return cache.read(ranges, executor)
                 .thenCompose(cached -> Futures.all(IntStream.range(0, ranges.size())
-                .mapToObj(i -> Objects.requireNonNullElseGet(
-                        begun.get(ranges.get(i)), () -> checkOrFetch(ranges.get(i), cached.get(i))))
-                .toList()));
+                        .mapToObj(i -> Objects.requireNonNullElseGet(
+                                begun.get(ranges.get(i)), () -> checkOrFetch(ranges.get(i), cached.get(i))))
+                        .toList()));
     }
 
     /** Reads the disk on the caller's thread if the range is cached. */

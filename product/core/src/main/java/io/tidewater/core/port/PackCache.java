@@ -1,11 +1,11 @@
 package io.tidewater.core.port;
 
-import io.tidewater.api.time.Futures;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.api.table.Generation.PackRange;
+import io.tidewater.api.time.Futures;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A bounded local copy of packs. It may forget anything, and what it returns is checked. Thread-safe; may block. */
 public interface PackCache {
@@ -27,9 +27,11 @@ public interface PackCache {
 
     /** Reads them all without blocking the caller. A cache that has no threads of its own uses the executor. */
     default CompletableFuture<List<Optional<byte[]>>> read(List<PackRange> ranges, Executor executor) {
-        return Futures.supplyAsync(() -> ranges.stream()
-                .map(range -> read(range.key(), range.offset(), range.length()))
-                .toList(), executor);
+        return Futures.supplyAsync(
+                () -> ranges.stream()
+                        .map(range -> read(range.key(), range.offset(), range.length()))
+                        .toList(),
+                executor);
     }
 
     /** The pack will not be wanted again. */

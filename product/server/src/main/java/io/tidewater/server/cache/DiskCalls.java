@@ -75,12 +75,12 @@ final class DiskCalls {
     }
 
     private void leave(CompletableFuture<?> call) {
-            if (overdue.getAndIncrement() == 0) {
-                LOG.warn(
-                        "The cache's disk has not answered for {} s, so packs are read from the store until it does",
-                        PATIENCE.toSeconds());
-            }
-            call.whenComplete((_, _) -> overdue.decrementAndGet());
+        if (overdue.getAndIncrement() == 0) {
+            LOG.warn(
+                    "The cache's disk has not answered for {} s, so packs are read from the store until it does",
+                    PATIENCE.toSeconds());
+        }
+        call.whenComplete((_, _) -> overdue.decrementAndGet());
     }
 
     private <T> T await(CompletableFuture<T> call, T otherwise) {

@@ -1,14 +1,12 @@
 package io.tidewater.server.cache;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
-import io.tidewater.api.table.Generation.PackRange;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.core.port.PackCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,10 +17,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -166,7 +166,10 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     private Optional<byte[]> readIfHeld(PackRange range) {
         Cached cached = find(range.key());
-        return cached != null && range.offset() >= 0 && range.length() >= 0 && range.offset() + range.length() <= cached.size()
+        return cached != null
+                        && range.offset() >= 0
+                        && range.length() >= 0
+                        && range.offset() + range.length() <= cached.size()
                 ? read(range.key(), cached.file(), range.offset(), range.length())
                 : Optional.empty();
     }

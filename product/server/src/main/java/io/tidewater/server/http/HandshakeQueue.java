@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The handshakes that wait for a thread. None begins before {@link #open}. They go in order while the queue is short. Once
@@ -15,6 +16,8 @@ import java.util.function.LongSupplier;
 final class HandshakeQueue implements Executor {
     /** A few seconds of signing. A connection that finds the queue full is closed, and its client tries again. */
     static final int MOST_WAITING = 8192;
+
+    static final int HELPED_AT_ONCE = 8;
 
     /** Well within the 5 s that the least patient client waits. */
     private static final Duration LONG_WAIT = Duration.ofSeconds(3);
@@ -51,11 +54,24 @@ final class HandshakeQueue implements Executor {
         }
     }
 
-    private void runNext() {
-        takeNext().handshake().run();
+    /** Answers a few on the caller's thread. Only a few, so that a flood of connections cannot stop that thread's own work. */
+    void help() {
+        for (int i = 0; i < HELPED_AT_ONCE; i++) {
+            runNext();
+        }
     }
 
-    private synchronized Waiting takeNext() {
+    private void runNext() {
+        Waiting next = takeNext();
+        if (next != null) {
+            next.handshake().run();
+        }
+    }
+
+    private synchronized @Nullable Waiting takeNext() {
+        if (!open || waiting.isEmpty()) {
+            return null;
+        }
         boolean isLong = nanoTime.getAsLong() - waiting.getFirst().sinceNanos() > LONG_WAIT.toNanos();
         return isLong ? waiting.removeLast() : waiting.removeFirst();
     }

@@ -165,6 +165,20 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
+    /**
+     * The same threads, which now answer some waiting handshakes before each task. A job that is not soon greeted dials a second
+     * node, so late handshakes make more work, and late passes do not.
+     */
+    public Executor afterHandshakes(Executor threads) {
+        PortTls tls = encryption;
+        return tls == null
+                ? threads
+                : task -> threads.execute(() -> {
+                    tls.helpWithHandshakes();
+                    task.run();
+                });
+    }
+
     /** The threads that a connection, and each call on it, has to wait for. */
     public List<Executor> queues() {
         return List.copyOf(queues);

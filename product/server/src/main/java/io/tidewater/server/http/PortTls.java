@@ -135,6 +135,10 @@ final class PortTls implements AutoCloseable {
         return new Identity(chain[0], CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers), older);
     }
 
+    void helpWithHandshakes() {
+        queue.help();
+    }
+
     /** The first handler of an accepted connection. */
     ChannelHandler newHandler() {
         return new FirstMessage();

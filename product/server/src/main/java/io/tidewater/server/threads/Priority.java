@@ -10,6 +10,7 @@ public enum Priority {
     BELOW_PASSES(10);
 
     private static final String OPTIMIZING_COMPILER = "C2 CompilerThre";
+    private static final int WARM_COMPILER = 15;
 
     private final int niceness;
 
@@ -21,6 +22,11 @@ public enum Priority {
         if (niceness != 0) {
             KernelThreads.setNiceness(KernelThreads.CALLER, niceness);
         }
+    }
+
+    /** A warm node can do without the compiler for a burst. Any lower, and on crowded cores it would hold up safepoints. */
+    public static void lowerOptimizingCompilerFurther() {
+        KernelThreads.named(OPTIMIZING_COMPILER).forEach(id -> KernelThreads.setNiceness(id, WARM_COMPILER));
     }
 
     /** A burst sets off a second or two of compiling, whose results would come too late for it. */

@@ -1,14 +1,14 @@
 package io.tidewater.server.cache;
 
-import io.tidewater.api.table.Generation.PackRange;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.table.Generation.PackRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -120,7 +120,8 @@ class DiskPackCacheTest {
     void rangesThatAreReadTogetherHitOrMissEachByItself() throws IOException {
         try (var cache = new DiskPackCache(dir, 1000)) {
             cache.put("pack", pack(0, 100));
-            var ranges = List.of(new PackRange("absent", 0, 1), new PackRange("pack", 0, 100), new PackRange("pack", 99, 2));
+            var ranges =
+                    List.of(new PackRange("absent", 0, 1), new PackRange("pack", 0, 100), new PackRange("pack", 99, 2));
 
             List<Optional<byte[]>> found = cache.read(ranges, Runnable::run).join();
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HandshakeQueueTest {
@@ -43,6 +44,22 @@ class HandshakeQueueTest {
         }
 
         assertThat(waits).hasSize(600).allMatch(wait -> wait.toSeconds() < 5);
+    }
+
+    @Test
+    void aHelperAnswersOnlyAFewAndNoneIsAnsweredTwice() {
+        List<Integer> all =
+                IntStream.range(0, 3 * HandshakeQueue.HELPED_AT_ONCE).boxed().toList();
+        all.forEach(number -> queue.execute(() -> answered.add(number)));
+        queue.help();
+        assertThat(answered).isEmpty();
+
+        queue.open();
+        queue.help();
+        assertThat(answered).hasSize(HandshakeQueue.HELPED_AT_ONCE);
+
+        turns.forEach(Runnable::run);
+        assertThat(answered).isEqualTo(all);
     }
 
     @Test
