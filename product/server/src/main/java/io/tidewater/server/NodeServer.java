@@ -13,6 +13,8 @@ import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
@@ -20,6 +22,7 @@ import io.tidewater.server.cache.DiskPackCache;
 import io.tidewater.server.calls.CallsApi;
 import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
+import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.catalog.CatalogApi;
 import io.tidewater.server.catalog.ReadSigner;
 import io.tidewater.server.console.Console;
@@ -39,6 +42,7 @@ import io.tidewater.server.tables.CheckpointsApi;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.DeleteApi;
 import io.tidewater.server.tables.NamespacesApi;
+import io.tidewater.server.tables.MetadataFiles;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
@@ -85,7 +89,11 @@ public final class NodeServer implements AutoCloseable {
      * failed start throws a {@link TidewaterException} that says why, and leaves nothing open.
      */
     public static NodeServer start(ServerSettings settings) {
-        NodeServer server = start(settings, opened -> {
+        NodeMemory memory = settings.memory();
+        ConnectApi.keepBindingsIn(memory.pool(MemoryUse.BINDINGS));
+        ReplyMemory.drawFrom(memory.pool(MemoryUse.REPLIES));
+        MetadataFiles.drawFrom(memory.pool(MemoryUse.METADATA_WORK));
+        NodeServer server = start(settings, memory, opened -> {
             S3Store s3 = S3Store.open(
                     settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
             opened.push(s3);
@@ -109,6 +117,7 @@ public final class NodeServer implements AutoCloseable {
     static NodeServer startInMemory(ServerSettings settings) {
         return start(
                 settings,
+                settings.memory(),
                 _ -> new Storage(
                         new MemoryBucket(),
                         new ThreadScheduler("store", NodeThreads::halt),
@@ -127,11 +136,11 @@ public final class NodeServer implements AutoCloseable {
             @Nullable BiFunction<String, Duration, Optional<String>> signer,
             @Nullable ReadSigner readSigner) {}
 
-    private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
+    private static NodeServer start(ServerSettings settings, NodeMemory memory, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
         try {
             var exposure = new Exposure(settings);
-            return new NodeServer(settings, settings.protocol(), exposure, openStorage.apply(opened), opened);
+            return new NodeServer(settings, settings.protocol(), memory, exposure, openStorage.apply(opened), opened);
         } catch (RuntimeException | Error e) {
             // Such as a native library that cannot be unpacked. The port's threads would keep the process alive.
             closeAll(opened);
@@ -142,6 +151,7 @@ public final class NodeServer implements AutoCloseable {
     private NodeServer(
             ServerSettings settings,
             Settings protocol,
+            NodeMemory memory,
             Exposure exposure,
             Storage storage,
             Deque<AutoCloseable> opened) {
@@ -170,6 +180,7 @@ public final class NodeServer implements AutoCloseable {
         node = new Node(
                 address,
                 protocol,
+                memory,
                 new Environment(
                         threads.loop(),
                         threads.background(),
@@ -186,7 +197,12 @@ public final class NodeServer implements AutoCloseable {
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
         var port = new Sessions.Port(
                 address, node.routes(), budget, Budget.forPeers(), threads.bulk(), Sessions.ALLOWANCE_BYTES);
+        budget.drawFrom(memory.pool(MemoryUse.REQUESTS));
+        port.peers().drawFrom(memory.pool(MemoryUse.PEER_CALLS));
+        port.allowances().drawFrom(memory.pool(MemoryUse.ALLOWANCES));
+        port.relayed().drawFrom(memory.pool(MemoryUse.RELAYED));
         var metrics = new Metrics(address);
+        metrics.watch(memory);
         metrics.watch(node.counters());
         metrics.watch(store::counts);
         metrics.watch(cache);
@@ -205,7 +221,7 @@ public final class NodeServer implements AutoCloseable {
         var urls = new FileUrls(
                 settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));
         var scans =
-                new ScanApi(client, new PinnedVersions(client, store, lake), lake, generations, urls, threads.scans());
+                new ScanApi(client, new PinnedVersions(client, store, lake), lake, generations, urls, memory.pool(MemoryUse.SCANS), threads.scans());
         gateway.answerScansWith(scans::answer);
         metrics.watch(scans.counts());
         endpoints.add(scans.endpoint());

@@ -3,6 +3,7 @@ package io.tidewater.core.log;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.runtime.MemoryPool;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -16,14 +17,13 @@ public final class ReplayMemory implements Replay.Pacer {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
 
     private final Scheduler loop;
-    private final long budgetBytes;
+    private final MemoryPool memory;
     private final SequencedMap<ShardId, Long> oldestFirst = new LinkedHashMap<>();
-    private long replayedBytes;
     private long servedBytes;
 
-    public ReplayMemory(Scheduler loop, long budgetBytes) {
+    public ReplayMemory(Scheduler loop, MemoryPool memory) {
         this.loop = loop;
-        this.budgetBytes = budgetBytes;
+        this.memory = memory;
     }
 
     /** Any other shard's replay is a standby's, which has a bound of its own. */
@@ -44,7 +44,7 @@ public final class ReplayMemory implements Replay.Pacer {
     @Override
     public synchronized void holds(ShardId shard, long bytes) {
         Long before = oldestFirst.replace(shard, bytes);
-        replayedBytes += before == null ? 0 : bytes - before;
+        memory.add(before == null ? 0 : bytes - before);
     }
 
     @Override
@@ -60,7 +60,7 @@ public final class ReplayMemory implements Replay.Pacer {
         if (oldestFirst.getOrDefault(shard, 0L) == 0) {
             return true;
         }
-        return servedBytes <= budgetBytes + budgetBytes / 2 && (replayedBytes <= budgetBytes || isFirstWithRows(shard));
+        return servedBytes <= memory.mostBytes() + memory.mostBytes() / 2 && (memory.freeBytes() >= 0 || isFirstWithRows(shard));
     }
 
     private boolean isFirstWithRows(ShardId shard) {

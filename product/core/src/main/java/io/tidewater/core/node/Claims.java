@@ -18,6 +18,7 @@ import io.tidewater.core.log.ReplayMemory;
 import io.tidewater.core.log.Takeover;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
@@ -120,9 +121,9 @@ final class Claims {
         this.timeout = node.settings().failureTimeout();
         this.map = map;
         this.membership = membership;
-        this.replayMemory = new ReplayMemory(loop, node.settings().memoryBytes());
+        this.replayMemory = new ReplayMemory(loop, pools.memoryFor(MemoryUse.REPLAYS));
         this.replay = Shard.replay(node.env(), map.roots(), replayMemory);
-        this.standby = new Standby(mine.address(), node, map, membership, replay, this::isHurried);
+        this.standby = new Standby(mine.address(), node, map, membership, replay, pools.memoryFor(MemoryUse.STANDBY), this::isHurried);
         this.peers = peers;
         this.listener = listener;
     }

@@ -25,6 +25,7 @@ import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.KnownTablet;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
@@ -70,7 +71,7 @@ public final class Node {
     private boolean started;
 
     /** @param address the base URL at which clients and other nodes reach this one */
-    public Node(String address, Settings settings, Environment env) {
+    public Node(String address, Settings settings, NodeMemory memory, Environment env) {
         this.address = address;
         this.settings = settings;
         this.env = env;
@@ -91,7 +92,7 @@ public final class Node {
                 env.loop().execute(this::connectionBroke);
             }
         });
-        this.pools = new Pools(settings, env);
+        this.pools = new Pools(settings, memory, env);
         this.knownTablets = pools.schemas()::find;
         this.services = new NodeServices(
                 env,

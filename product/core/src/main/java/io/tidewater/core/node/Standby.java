@@ -11,6 +11,7 @@ import io.tidewater.core.log.Replay;
 import io.tidewater.core.pack.CacheSweeper;
 import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
 import io.tidewater.core.shard.state.Manifest;
@@ -68,7 +69,7 @@ final class Standby {
     private final String address;
     private final Environment env;
     private final long timeoutNanos;
-    private final long mostBytes;
+    private final MemoryPool memory;
     private final ShardMap map;
     private final Membership membership;
     private final Replay<Manifest> replay;
@@ -88,11 +89,12 @@ final class Standby {
             ShardMap map,
             Membership membership,
             Replay<Manifest> replay,
+            MemoryPool memory,
             BooleanSupplier hurried) {
         this.address = address;
         this.env = node.env();
         this.timeoutNanos = node.settings().failureTimeout().toNanos();
-        this.mostBytes = node.settings().memoryBytes() / 2;
+        this.memory = memory;
         this.map = map;
         this.membership = membership;
         this.replay = replay;
@@ -132,6 +134,7 @@ final class Standby {
                 follow(shard, watch, holder.shard(), now);
             }
         });
+        memory.holds(heldBytes());
         if (packsChanged) {
             packsChanged = false;
             mirrorPacks();
@@ -169,7 +172,7 @@ final class Standby {
         watch.packs = watch.start.packs();
         if (!membership.isLate(watch.owner)) {
             watch.lateNanos = null;
-            if (watch.start.heldBytes() > 0 && heldBytes() > mostBytes) {
+            if (watch.start.heldBytes() > 0 && heldBytes() > memory.limitBytes()) {
                 watch.start.forget(status.snapshotPosition());
             }
             watch.start.follow(status.position(), status.snapshotPosition());

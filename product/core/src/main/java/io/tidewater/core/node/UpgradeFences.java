@@ -16,6 +16,7 @@ import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ReplayMemory;
 import io.tidewater.core.log.Takeover;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.shard.Shard;
 import io.tidewater.store.ObjectStore;
@@ -53,7 +54,7 @@ final class UpgradeFences {
         this.env = env;
         this.roots = roots;
         this.highWater = highWater;
-        this.memory = new ReplayMemory(env.loop(), settings.memoryBytes());
+        this.memory = new ReplayMemory(env.loop(), MemoryPool.of(settings.memoryBytes()));
         this.replay = Shard.replay(env, roots, memory);
     }
 

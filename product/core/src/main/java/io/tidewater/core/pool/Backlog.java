@@ -6,6 +6,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.lease.RowMemory;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.runtime.Turn;
@@ -59,6 +60,7 @@ final class Backlog {
     private final Appetites appetites;
     private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
+    private final MemoryPool memory;
     private final ObjectStore store;
     private final Duration logStall;
     private final List<Lease> leases = new ArrayList<>();
@@ -66,7 +68,6 @@ final class Backlog {
     /** Of the tables that have several tablets. */
     private final Map<TableName, Long> unmergedByTable = new HashMap<>();
 
-    private long memoryBytes;
     private long comingBytes;
     private long promisedBytes;
     private long unmergedBytes;
@@ -74,12 +75,13 @@ final class Backlog {
     private boolean lookDue;
     private volatile boolean wanted;
 
-    Backlog(Settings settings, ObjectStore store, Scheduler loop, BooleanSupplier hasCheckpoints) {
+    Backlog(Settings settings, MemoryPool memory, ObjectStore store, Scheduler loop, BooleanSupplier hasCheckpoints) {
         this.hasCheckpoints = hasCheckpoints;
         this.loop = loop;
         this.floodedUntilNanos = loop.nanoTime();
-        this.appetites = new Appetites(settings.memoryBytes() / 16);
+        this.appetites = new Appetites(memory.mostBytes() / 16);
         this.settings = settings;
+        this.memory = memory;
         this.store = store;
         this.logStall = new Timing(settings.failureTimeout()).logStall();
     }
@@ -105,7 +107,7 @@ final class Backlog {
     }
 
     private boolean isShort() {
-        return memoryBytes > settings.memoryBytes() / 2;
+        return memory.heldBytes() > memory.limitBytes() / 2;
     }
 
     private boolean isFlooded() {
@@ -120,7 +122,7 @@ final class Backlog {
         if (!lines.isEmpty()) {
             floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
         }
-        wanted = memoryBytes > (1 - MOST_LEFT_FREE) * settings.memoryBytes() || isFlooded();
+        wanted = memory.heldBytes() > (1 - MOST_LEFT_FREE) * memory.limitBytes() || isFlooded();
         if (!lookDue && !lines.isEmpty()) {
             lookDue = true;
             loop.schedule(BETWEEN_LOOKS, this::giveTurns);
@@ -168,7 +170,7 @@ final class Backlog {
         @Override
         public void queued(long bytes) {
             if (!closed) {
-                memoryBytes += bytes - queued;
+                memory.add(bytes - queued);
                 queued = bytes;
             }
         }
@@ -177,7 +179,7 @@ final class Backlog {
         public void stored(long nowUnmerged, long nowLogged) {
             if (!closed) {
                 unmergedBytes += nowUnmerged - unmerged;
-                memoryBytes += nowLogged - logged;
+                memory.add(nowLogged - logged);
                 unmerged = nowUnmerged;
                 logged = nowLogged;
                 lookSoon();
@@ -197,7 +199,7 @@ final class Backlog {
         public void countWaiting(long moreBytes) {
             waiting += moreBytes;
             comingBytes += moreBytes;
-            memoryBytes += moreBytes;
+            memory.add(moreBytes);
         }
 
         @Override
@@ -222,7 +224,7 @@ final class Backlog {
 
         @Override
         public boolean isNearlyFull() {
-            return memoryBytes > settings.memoryBytes() / 4 * 3;
+            return memory.heldBytes() > memory.limitBytes() / 4 * 3;
         }
 
         @Override
@@ -232,18 +234,18 @@ final class Backlog {
             }
             survey();
             if (stranded) {
-                return "this node holds " + memoryBytes + " bytes of rows, and the bucket of " + log
+                return "this node holds " + memory.heldBytes() + " bytes of rows, and the bucket of " + log
                         + " does not answer";
             }
             return fractionFree() < 0
-                    ? "this node holds " + memoryBytes
+                    ? "this node holds " + memory.heldBytes()
                             + " bytes of rows that the store has not taken or that are not packed yet"
                     : null;
         }
 
         @Override
         public long mostForATablet() {
-            return settings.memoryBytes() / GREEDY_DIVISOR;
+            return memory.limitBytes() / GREEDY_DIVISOR;
         }
 
         @Override
@@ -256,8 +258,8 @@ final class Backlog {
             double most = hasCheckpoints.getAsBoolean() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
             // A few rows fill no socket, and must not wait for a large batch that is stuck on its way.
             double ofATurn = Math.min(1, (double) waitingBytes / Turn.BYTES);
-            most += ofATurn * Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / settings.memoryBytes());
-            double uploading = (double) (comingBytes - promisedBytes) / settings.memoryBytes();
+            most += ofATurn * Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / memory.limitBytes());
+            double uploading = (double) (comingBytes - promisedBytes) / memory.limitBytes();
             return !stranded && free >= 0 && free + (1 - ofATurn) * uploading < most * greedOf(table, waitingBytes);
         }
 
@@ -277,8 +279,8 @@ final class Backlog {
 
         /** Of the room that other buckets' shards leave to those of this one's. */
         private double fractionFree() {
-            long room = Math.max(settings.memoryBytes() - othersHold, settings.memoryBytes() / RESERVE_DIVISOR);
-            return 1 - (double) (memoryBytes - othersHold) / room;
+            long room = Math.max(memory.limitBytes() - othersHold, memory.limitBytes() / RESERVE_DIVISOR);
+            return 1 - (double) (memory.heldBytes() - othersHold) / room;
         }
 
         /** It walks all shards, so it is not done for every append. */

@@ -4,10 +4,14 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.lease.Leases;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 
 /** What a node's shards draw from: memory, workers and caches. A shard sees only its {@link Leases}. Runs on the loop. */
 public final class Pools {
+    private final NodeMemory memory;
     private final Backlog backlog;
     private final StateBudget state;
     private final KnownSchemas schemas = new KnownSchemas();
@@ -15,17 +19,22 @@ public final class Pools {
     private final WorkerPool workers;
     private final ReadAhead packs;
 
-    public Pools(Settings settings, Environment env) {
+    public Pools(Settings settings, NodeMemory memory, Environment env) {
+        this.memory = memory;
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
-        backlog = new Backlog(settings, env.store(), env.loop(), () -> workers().hasCheckpoints());
-        state = new StateBudget(settings);
+        backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), () -> workers().hasCheckpoints());
+        state = new StateBudget(memory.pool(MemoryUse.STATE));
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
-        workers = new WorkerPool(settings, env.loop(), new Urgently(env, backlog::isMemoryWanted));
-        packs = new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16);
+        workers = new WorkerPool(settings, memory, env.loop(), new Urgently(env, backlog::isMemoryWanted));
+        packs = new ReadAhead(reader, env.cache(), env.loop(), memory.pool(MemoryUse.READ_AHEAD));
     }
 
     public Leases leaseTo(ShardId shard) {
         return new Leases(backlog.leaseTo(shard), state.lease(), schemas.lease(), decoding, workers, packs);
+    }
+
+    public MemoryPool memoryFor(MemoryUse use) {
+        return memory.pool(use);
     }
 
     public WorkerPool workers() {

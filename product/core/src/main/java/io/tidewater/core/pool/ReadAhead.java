@@ -6,6 +6,7 @@ import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.PackCache;
+import io.tidewater.core.runtime.MemoryPool;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,24 +28,23 @@ final class ReadAhead implements PackReads {
     private final GenerationReader reader;
     private final PackCache cache;
     private final Scheduler loop;
-    private final long mostBytes;
+    private final MemoryPool memory;
     private final Map<PackRange, CompletableFuture<CheckedRange>> begun = new HashMap<>();
-    private long bytes;
 
-    ReadAhead(GenerationReader reader, PackCache cache, Scheduler loop, long mostBytes) {
+    ReadAhead(GenerationReader reader, PackCache cache, Scheduler loop, MemoryPool memory) {
         this.reader = reader;
         this.cache = cache;
         this.loop = loop;
-        this.mostBytes = mostBytes;
+        this.memory = memory;
     }
 
     @Override
     public void begin(List<PackRange> ranges) {
         for (PackRange range : ranges) {
-            if (range.length() <= Math.min(mostBytes / LEAST_RANGES, mostBytes - bytes)
+            if (range.length() <= Math.min(memory.mostBytes() / LEAST_RANGES, memory.freeBytes())
                     && !cache.holds(range.key())
                     && !begun.containsKey(range)) {
-                bytes += range.length();
+                memory.add(range.length());
                 begun.put(range, reader.fetch(range));
                 loop.schedule(KEEP, () -> take(range));
             }
@@ -60,7 +60,7 @@ final class ReadAhead implements PackReads {
 
     private Optional<CompletableFuture<CheckedRange>> take(PackRange range) {
         CompletableFuture<CheckedRange> read = begun.remove(range);
-        bytes -= read == null ? 0 : range.length();
+        memory.add(read == null ? 0 : -range.length());
         return Optional.ofNullable(read);
     }
 }

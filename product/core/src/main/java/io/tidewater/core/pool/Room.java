@@ -2,6 +2,7 @@ package io.tidewater.core.pool;
 
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.lease.Workers.Job;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.util.Collections;
@@ -29,16 +30,15 @@ final class Room {
     private final DueQueue<Job> queue = new DueQueue<>();
     private final Map<Workers.Route, DueQueue<Job>> asides = new LinkedHashMap<>();
     private final Map<Workers.Route, Long> heldByRoute = new HashMap<>();
-    private final long sizeBytes;
-    private long heldBytes;
+    private final MemoryPool memory;
     private int encoding;
 
-    Room(long sizeBytes) {
-        this.sizeBytes = sizeBytes;
+    Room(MemoryPool memory) {
+        this.memory = memory;
     }
 
     long sizeBytes() {
-        return sizeBytes;
+        return memory.mostBytes();
     }
 
     void add(Job job, Due due) {
@@ -61,7 +61,7 @@ final class Room {
     /** Counts memory in or out, and jobs that have yet to be encoded. */
     void count(Workers.Route route, long moreBytes, int moreEncoding) {
         heldByRoute.merge(route, moreBytes, Long::sum);
-        heldBytes += moreBytes;
+        memory.add(moreBytes);
         encoding += moreEncoding;
     }
 
@@ -110,13 +110,13 @@ final class Room {
 
     private boolean exceedsShare(Job job) {
         long own = heldByRoute.getOrDefault(job.route(), 0L);
-        return job.bucket() != Job.ANY_BUCKET && own > 0 && own + job.bytes() > sizeBytes - heldBytes - job.bytes();
+        return job.bucket() != Job.ANY_BUCKET && own > 0 && own + job.bytes() > memory.freeBytes() - job.bytes();
     }
 
     /** One that is too large starts in an empty room, or beside files that only wait for one other bucket. */
     private boolean fits(Job job) {
-        return heldBytes == 0
-                || heldBytes + job.bytes() <= sizeBytes
+        return memory.heldBytes() == 0
+                || job.bytes() <= memory.freeBytes()
                 || (encoding == 0 && isAllForOneBucketBut(job.bucket()));
     }
 

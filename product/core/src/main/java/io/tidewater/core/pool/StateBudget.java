@@ -1,44 +1,41 @@
 package io.tidewater.core.pool;
 
 import io.tidewater.core.lease.StateMemory;
-import io.tidewater.core.runtime.Settings;
-import java.util.HashMap;
-import java.util.Map;
+import io.tidewater.core.runtime.MemoryPool;
 
 /**
  * Bounds the memory of a node's tables, schemas, streams and tombstones. Past half the budget each tablet gets a quota
  * that shrinks with the room that is left, so the large are refused long before the small.
  */
 final class StateBudget {
-    /** The heir of a dead node holds two budgets, and each snapshot is a copy. */
-    private static final int SHARE_OF_ROW_MEMORY = 4;
-
-    private static final long LEAST_BYTES = 16 << 20;
     private static final int QUOTAS_IN_WHAT_IS_LEFT = 256;
 
-    private final long budgetBytes;
-    private final Map<StateMemory, Long> held = new HashMap<>();
+    private final MemoryPool memory;
 
-    StateBudget(Settings settings) {
-        budgetBytes = Math.max(LEAST_BYTES, settings.memoryBytes() / SHARE_OF_ROW_MEMORY);
+    StateBudget(MemoryPool memory) {
+        this.memory = memory;
     }
 
     StateMemory lease() {
-        var lease = new Lease();
-        held.put(lease, 0L);
-        return lease;
+        return new Lease();
     }
 
     private final class Lease implements StateMemory {
+        private long heldBytes;
+        private boolean closed;
+
         @Override
         public void holds(long bytes) {
-            held.replace(this, bytes);
+            if (!closed) {
+                memory.add(bytes - heldBytes);
+                heldBytes = bytes;
+            }
         }
 
         @Override
         public long quotaBytes() {
-            long left = budgetBytes
-                    - held.values().stream().mapToLong(Long::longValue).sum();
+            long budgetBytes = memory.mostBytes();
+            long left = budgetBytes - memory.heldBytes();
             return left > budgetBytes / 2
                     ? Long.MAX_VALUE
                     : Long.highestOneBit(Math.max(0, left) / QUOTAS_IN_WHAT_IS_LEFT);
@@ -46,7 +43,8 @@ final class StateBudget {
 
         @Override
         public void close() {
-            held.remove(this);
+            holds(0);
+            closed = true;
         }
     }
 }

@@ -6,6 +6,9 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
@@ -91,7 +94,7 @@ public final class WorkerPool implements Workers {
         @Override
         public DecodingMemory.Lease leaseDecodingMemory() {
             long sizeBytes = settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8);
-            DecodingMemory.Lease lease = decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(sizeBytes))
+            DecodingMemory.Lease lease = decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(allDecoding, sizeBytes))
                     .lease();
             leases.add(lease);
             return lease;
@@ -158,6 +161,7 @@ public final class WorkerPool implements Workers {
     private final List<Room> rooms;
 
     private final Map<Integer, DecodingMemory> decoding = new HashMap<>();
+    private final MemoryPool allDecoding;
     private final DecodingMemory heldUp;
     private final DecodingMemory packing;
     private final Set<Job> triggered = new HashSet<>();
@@ -169,17 +173,18 @@ public final class WorkerPool implements Workers {
     private boolean lookQueued;
 
     /** @param threads one for each core */
-    public WorkerPool(Settings settings, Scheduler loop, Executor threads) {
+    public WorkerPool(Settings settings, NodeMemory memory, Scheduler loop, Executor threads) {
         this.settings = settings;
         this.loop = loop;
         this.slices = new TimeSlices(threads, loop);
         this.scarcity = new Scarcity(loop);
         this.workers = settings.workersAmong(1);
-        this.small = new Room(settings.memoryBytes() / 8 * 3);
-        this.large = new Room(settings.memoryBytes() / 4);
-        this.maintenance = new Room(2 * Workers.maintenanceBytes(settings));
-        this.heldUp = new DecodingMemory(settings.memoryBytes() / 3);
-        this.packing = new DecodingMemory(settings.memoryBytes() / 8);
+        this.small = new Room(memory.pool(MemoryUse.SMALL_PASSES));
+        this.large = new Room(memory.pool(MemoryUse.LARGE_PASSES));
+        this.maintenance = new Room(memory.pool(MemoryUse.MAINTENANCE));
+        this.allDecoding = memory.pool(MemoryUse.DECODING);
+        this.heldUp = new DecodingMemory(memory.pool(MemoryUse.HELD_UP));
+        this.packing = new DecodingMemory(memory.pool(MemoryUse.PACKING));
         this.rooms = List.of(small, large, maintenance);
     }
 

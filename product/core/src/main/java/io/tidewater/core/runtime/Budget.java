@@ -30,6 +30,7 @@ public final class Budget {
     private final Map<Object, Account> accounts = new HashMap<>();
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private final Map<Object, Spender> senders = new HashMap<>();
+    private MemoryPool pool;
     private long bytes;
 
     /** What single calls hold beyond half of the budget. It takes no room from owners that hold little. */
@@ -62,11 +63,24 @@ public final class Budget {
     public Budget(long maxBytes, int maxCalls) {
         this.maxBytes = maxBytes;
         this.maxCalls = maxCalls;
+        this.pool = MemoryPool.of(maxBytes);
+    }
+
+    /** For a use whose limit follows from the heap. */
+    public static Budget of(MemoryUse use, int maxCalls) {
+        return new Budget(use.mostBytes(MemoryUse.Sizes.ofTheHeap()), maxCalls);
+    }
+
+    /** From now on its bytes count in that pool, and it has less room while the pool has. */
+    public synchronized void drawFrom(MemoryPool next) {
+        pool.add(-bytes);
+        next.add(bytes);
+        pool = next;
     }
 
     /** For the calls that only nodes make, of which each tablet has about one under way. */
     public static Budget forPeers() {
-        return new Budget(256 << 20, 1_000_000);
+        return of(MemoryUse.PEER_CALLS, 1_000_000);
     }
 
     public long maxBytes() {
@@ -104,13 +118,14 @@ public final class Budget {
     /** A node with little in flight takes any one call, or one larger than the budget could retry for ever. */
     private boolean hasRoom(long heldByOwner, Share share, long more) {
         boolean alone = heldByOwner == share.heldBytes && bytes - share.heldBytes <= maxBytes / 4;
+        long limit = pool.limitBytes();
         return more == 0
                 || alone
                 // Others have been let in beside it, and must not cut it short.
                 || excessOf(share.heldBytes) > 0
-                || heldByOwner + more <= maxBytes - bytes - more
+                || heldByOwner + more <= limit - bytes - more
                 || (heldByOwner + more <= maxBytes / SURE_FRACTION
-                        && heldByOwner + more <= maxBytes - (bytes - excess) - more)
+                        && heldByOwner + more <= limit - (bytes - excess) - more)
                 || (share.sender != null && isSure(share.sender.bytes + more, bytes - excess + more, maxBytes));
     }
 
@@ -309,6 +324,7 @@ public final class Budget {
             excess += excessOf(heldBytes + more) - excessOf(heldBytes);
             heldBytes += more;
             bytes += more;
+            pool.add(more);
             if (sender != null) {
                 sender.bytes += more;
             }

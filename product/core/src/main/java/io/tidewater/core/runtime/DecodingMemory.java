@@ -14,11 +14,18 @@ import org.jspecify.annotations.Nullable;
  * order of asking, and whoever wants more than there is gets it alone. Thread-safe.
  */
 public final class DecodingMemory {
+    private final MemoryPool pool;
     private final long sizeBytes;
     private final Queue<Lease> waiting = new ArrayDeque<>();
     private long heldBytes;
 
-    public DecodingMemory(long sizeBytes) {
+    public DecodingMemory(MemoryPool pool) {
+        this(pool, pool.mostBytes());
+    }
+
+    /** A part of the pool. */
+    public DecodingMemory(MemoryPool pool, long sizeBytes) {
+        this.pool = pool;
         this.sizeBytes = sizeBytes;
     }
 
@@ -42,7 +49,7 @@ public final class DecodingMemory {
                     waiting.add(this);
                     return granted.thenApplyAsync(_ -> work.get(), later);
                 }
-                heldBytes += bytes;
+                hold(bytes);
             }
             return Futures.done().thenApply(_ -> work.get());
         }
@@ -85,10 +92,10 @@ public final class DecodingMemory {
         private void release() {
             var next = new ArrayList<Lease>();
             synchronized (DecodingMemory.this) {
-                heldBytes -= bytes;
+                hold(-bytes);
                 bytes = 0;
                 while (!waiting.isEmpty() && fits(waiting.element())) {
-                    heldBytes += waiting.element().bytes;
+                    hold(waiting.element().bytes);
                     next.add(waiting.remove());
                 }
             }
@@ -97,16 +104,25 @@ public final class DecodingMemory {
     }
 
     private synchronized @Nullable Lease takeIfFree(long bytes) {
-        if (heldBytes + bytes > sizeBytes) {
+        if (!hasRoomFor(bytes)) {
             return null;
         }
         var lease = new Lease();
         lease.bytes = bytes;
-        heldBytes += bytes;
+        hold(bytes);
         return lease;
     }
 
     private boolean fits(Lease lease) {
-        return heldBytes == 0 || heldBytes + lease.bytes <= sizeBytes;
+        return heldBytes == 0 || hasRoomFor(lease.bytes);
+    }
+
+    private boolean hasRoomFor(long bytes) {
+        return bytes <= Math.min(sizeBytes - heldBytes, pool.freeBytes());
+    }
+
+    private void hold(long moreBytes) {
+        heldBytes += moreBytes;
+        pool.add(moreBytes);
     }
 }

@@ -9,6 +9,7 @@ import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import io.tidewater.store.MemoryBucket;
@@ -37,7 +38,7 @@ class PoolsTest {
                 unused(Lake.class),
                 unused(PackCache.class),
                 unused(RowDecoder.class));
-        var pools = new Pools(Settings.defaults(), env);
+        var pools = new Pools(Settings.defaults(), NodeMemory.ample(Settings.defaults()), env);
         RowMemory rows = pools.leaseTo(ShardId.root(0, 1)).rows();
 
         for (long bytes : List.of(0L, Settings.defaults().memoryBytes(), 0L)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.store.Due;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ class RoomTest {
 
     @Test
     void passesThatWaitForOneBucketsPacksLeaveMemoryForThoseWhollyInAnother() {
-        var room = new Room(1_000);
+        var room = new Room(MemoryPool.of(1_000));
         var waiting = new Pass(new Workers.Route(1, 0), 500);
         room.count(waiting.route(), waiting.bytes(), 1);
 
@@ -36,7 +37,7 @@ class RoomTest {
 
     @Test
     void everyRouteThroughASlowBucketTogetherLeavesSome() {
-        var room = new Room(1_000);
+        var room = new Room(MemoryPool.of(1_000));
         for (var route : List.of(new Workers.Route(1, 0), new Workers.Route(1, 1), new Workers.Route(0, 1))) {
             assertThat(startAllThatMay(room, route)).isPositive();
         }

@@ -8,6 +8,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import java.time.Duration;
@@ -321,7 +322,7 @@ class WorkerPoolTest {
     }
 
     private WorkerPool pool(Settings.Builder settings) {
-        return new WorkerPool(settings.build(), loop, core::add);
+        return new WorkerPool(settings.build(), NodeMemory.ample(settings.build()), loop, core::add);
     }
 
     private Due now(String namespace) {

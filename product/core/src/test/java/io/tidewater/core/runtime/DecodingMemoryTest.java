@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DecodingMemoryTest {
-    private final DecodingMemory memory = new DecodingMemory(100);
+    private final DecodingMemory memory = new DecodingMemory(MemoryPool.of(100));
     private final List<Long> started = new ArrayList<>();
 
     @Test

@@ -9,6 +9,7 @@ import io.tidewater.client.http.FramePipe;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.FrameReader;
@@ -34,7 +35,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private static final int MOST_WAITING = 256;
 
     /** What all connections keep between calls. There is one budget because there is one heap. */
-    private static final Budget BINDINGS = new Budget(Runtime.getRuntime().maxMemory() / 8, 0);
+    static final Budget BINDINGS = Budget.of(MemoryUse.BINDINGS, 0);
 
     private final FrameCodec codec;
     private final Sessions.Port port;

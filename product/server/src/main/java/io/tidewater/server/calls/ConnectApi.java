@@ -8,6 +8,7 @@ import io.tidewater.client.http.LoopScheduler;
 import io.tidewater.core.connection.Relay;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Sessions;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Endpoint;
@@ -43,6 +44,10 @@ public final class ConnectApi {
     }
 
     /** A full node still takes connections, since it is on them that it says who may send what. */
+    public static void keepBindingsIn(MemoryPool pool) {
+        ClientSocket.BINDINGS.drawFrom(pool);
+    }
+
     public Endpoint endpoint() {
         return Endpoint.of("GET", FramePipe.PATH, this::connect).evenWhenBusy();
     }

@@ -12,6 +12,8 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Exchange;
@@ -34,8 +36,7 @@ public final class ReplyMemory {
     /** About what a field, a file, a stream or a batch takes besides its text. */
     private static final int ITEM_BYTES = 64;
 
-    /** A reply is held with its encoding and a copy or two of that. */
-    static final long MOST_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 24);
+    static final long MOST_BYTES = MemoryUse.REPLIES.mostBytes(MemoryUse.Sizes.ofTheHeap());
 
     /** There is one budget because there is one heap. */
     private static final Budget BUDGET = new Budget(MOST_BYTES, 0);
@@ -48,6 +49,10 @@ public final class ReplyMemory {
                     .sum());
 
     private ReplyMemory() {}
+
+    public static void drawFrom(MemoryPool pool) {
+        BUDGET.drawFrom(pool);
+    }
 
     /** Those of one token that are not descriptions get half at most. */
     static Budget.Share shareOf(Grant sender) {

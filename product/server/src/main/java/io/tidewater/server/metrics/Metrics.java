@@ -15,6 +15,8 @@ import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.server.cache.DiskPackCache;
 import io.tidewater.server.files.ScanCounts;
 import io.tidewater.server.http.Answer;
@@ -89,6 +91,16 @@ public final class Metrics {
         counter("scan_rows_decoded", "Rows that this node decoded for scans", scans.decoded()::sum);
         counter("scan_rows_copied", "Rows that it sent as Parquet", scans.copied()::sum);
         counter("scan_rows_linked", "Rows for which it gave a signed URL", scans.linked()::sum);
+    }
+
+    public void watch(NodeMemory memory) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + "memory_bytes")
+                .help("Heap that is held or set aside, by what it is for")
+                .labelNames("use")
+                .callback(report -> Stream.of(MemoryUse.values())
+                        .forEach(use -> report.call((double) memory.pool(use).heldBytes(), use.label())))
+                .register(registry);
     }
 
     public void watch(DiskPackCache cache) {

@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.ScanStream;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.lake.IcebergLake;
@@ -53,13 +54,14 @@ public final class ScanApi {
     private final FileUrls urls;
     private final TableScan.Resources node;
 
-    /** A scan takes one of the threads for a batch at a time. Together, scans keep to a quarter of the heap. */
+    /** A scan takes one of the threads for a batch at a time. */
     public ScanApi(
             ClientLogic client,
             PinnedVersions pinned,
             IcebergLake lake,
             GenerationReader generations,
             FileUrls urls,
+            MemoryPool memory,
             Executor threads) {
         this.locator = new Locator(client, pinned, lake);
         this.urls = urls;
@@ -67,7 +69,7 @@ public final class ScanApi {
                 lake,
                 generations,
                 threads,
-                new ScanMemory(Runtime.getRuntime().maxMemory() / 4, PATIENCE),
+                new ScanMemory(memory, PATIENCE),
                 new ScanCounts());
     }
 

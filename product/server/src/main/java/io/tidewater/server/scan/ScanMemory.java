@@ -1,5 +1,6 @@
 package io.tidewater.server.scan;
 
+import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.lake.scan.Allowance;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,16 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class ScanMemory {
     private static final long SMALL_SCAN_BYTES = 16 << 20;
 
-    private final long limit;
+    private final MemoryPool pool;
     private final Duration patience;
     private final Set<Lease> waiting = new LinkedHashSet<>();
     private final Set<Lease> parked = new HashSet<>();
     private @Nullable Lease overdrawn;
-    private long used;
 
     /** @param patience how long a scan waits for parked ones before one of them is evicted */
-    ScanMemory(long limit, Duration patience) {
-        this.limit = limit;
+    ScanMemory(MemoryPool pool, Duration patience) {
+        this.pool = pool;
         this.patience = patience;
     }
 
@@ -48,13 +48,14 @@ final class ScanMemory {
     }
 
     private long limitForLarge() {
+        long limit = pool.limitBytes();
         return limit - limit / 4;
     }
 
     private boolean fits(Lease lease, long bytes) {
         return lease.held + bytes <= SMALL_SCAN_BYTES
-                ? used - (overdrawn == null ? 0 : overdrawn.held) + bytes <= limit
-                : used + bytes <= limitForLarge();
+                ? bytes - (overdrawn == null ? 0 : overdrawn.held) <= pool.freeBytes()
+                : pool.heldBytes() + bytes <= limitForLarge();
     }
 
     private boolean isFullOfParked() {
@@ -66,7 +67,7 @@ final class ScanMemory {
     }
 
     private void serveWaiting() {
-        if (used <= limitForLarge()) {
+        if (pool.heldBytes() <= limitForLarge()) {
             overdrawn = null;
         }
         for (Lease lease : List.copyOf(waiting)) {
@@ -179,7 +180,7 @@ final class ScanMemory {
 
         private void add(long bytes) {
             held += bytes;
-            used += bytes;
+            pool.add(bytes);
         }
     }
 }

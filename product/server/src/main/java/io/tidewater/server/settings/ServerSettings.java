@@ -2,6 +2,8 @@ package io.tidewater.server.settings;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import java.io.IOException;
 import java.io.StringReader;
@@ -74,6 +76,15 @@ public final class ServerSettings {
     /** The settings that the protocol takes. Fails if they contradict each other. */
     public Settings protocol() {
         return ProtocolOptions.build(this);
+    }
+
+    /** Fresh pools of the sizes that these settings give. Fails if they cannot fit this process's heap. */
+    public NodeMemory memory() {
+        return new NodeMemory(new MemoryUse.Sizes(
+                Runtime.getRuntime().maxMemory(),
+                protocol().memoryBytes(),
+                get(Options.REQUEST_MEMORY),
+                get(Options.METADATA_MEMORY)));
     }
 
     /** Every setting, in the order of {@link Options#ALL}. */

@@ -3,6 +3,8 @@ package io.tidewater.server.tables;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.server.calls.SharedLookUps;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,7 +17,7 @@ public final class MetadataFiles {
     /** Work of up to this size is bounded by the count of requests. */
     public static final int SMALL_BYTES = 64 << 10;
 
-    private static final Budget WORK = new Budget(Runtime.getRuntime().maxMemory() / 16, 0);
+    private static final Budget WORK = Budget.of(MemoryUse.METADATA_WORK, 0);
 
     /** A key names its contents, so any copy will do. */
     private static final Cache<String, byte[]> IN_USE =
@@ -41,5 +43,9 @@ public final class MetadataFiles {
         CompletableFuture<T> result = done.copy();
         result.whenComplete((_, _) -> turn.cancel(false));
         return result;
+    }
+
+    public static void drawFrom(MemoryPool pool) {
+        WORK.drawFrom(pool);
     }
 }

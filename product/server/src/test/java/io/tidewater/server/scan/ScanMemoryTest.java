@@ -3,6 +3,7 @@ package io.tidewater.server.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.runtime.MemoryPool;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ScanMemoryTest {
     private static final long MIB = 1 << 20;
 
-    private final ScanMemory memory = new ScanMemory(400 * MIB, Duration.ofHours(1));
+    private final ScanMemory memory = new ScanMemory(MemoryPool.of(400 * MIB), Duration.ofHours(1));
 
     /** One that gives up where it would have to wait. */
     private ScanMemory.Lease holding(long mebibytes) {

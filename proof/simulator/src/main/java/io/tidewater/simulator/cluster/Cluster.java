@@ -7,6 +7,8 @@ import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Hardware;
@@ -33,6 +35,7 @@ public final class Cluster {
     private final Set<TableName> unencodable = new HashSet<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
     private Settings settings;
+    private long heapBytes;
     private long budgetBytes = 256 << 20;
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
     private int waitingCalls = Machine.WAITING_CALLS;
@@ -131,6 +134,17 @@ public final class Cluster {
     public void setBudget(long bytes, int allowance) {
         budgetBytes = bytes;
         allowanceBytes = allowance;
+    }
+
+    /** Each node that starts from now on has a heap of this size, and not one with room for everything. */
+    public void setHeap(long bytes) {
+        heapBytes = bytes;
+    }
+
+    NodeMemory newMemory() {
+        return heapBytes == 0
+                ? NodeMemory.ample(settings)
+                : new NodeMemory(new MemoryUse.Sizes(heapBytes, settings.memoryBytes(), 0, 0));
     }
 
     /** Gives each node that starts from now on finite resources, and room for so many calls of clients. */

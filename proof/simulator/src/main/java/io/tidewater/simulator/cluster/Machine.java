@@ -9,6 +9,9 @@ import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
@@ -39,6 +42,7 @@ public final class Machine {
     private int crawls;
     private Host host;
     private Node node;
+    private NodeMemory memory;
 
     Machine(Cluster cluster, String address) {
         this.cluster = cluster;
@@ -46,6 +50,7 @@ public final class Machine {
         this.address = address;
         this.disk = new Disk(world);
         this.host = new Host(world, address, cluster.hardware());
+        this.memory = cluster.newMemory();
         this.node = launch(host);
     }
 
@@ -60,6 +65,10 @@ public final class Machine {
     /** The current run of the process, or the last. */
     public Host host() {
         return host;
+    }
+
+    public MemoryPool memoryFor(MemoryUse use) {
+        return memory.pool(use);
     }
 
     public long count(Counters.Count what) {
@@ -87,6 +96,7 @@ public final class Machine {
             tell("starts");
             host = new Host(world, address, cluster.hardware());
             host.setClockError(clockError);
+            memory = cluster.newMemory();
             node = launch(host);
         }
     }
@@ -113,7 +123,7 @@ public final class Machine {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 },
                 new ClusterLevel(newestLevel));
-        var launched = new Node(address, cluster.settings(), environment);
+        var launched = new Node(address, cluster.settings(), memory, environment);
         Scheduler sockets = process.newThread();
         var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));
         cluster.network().listen(process, sockets, port);

@@ -12,6 +12,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.runtime.Counters.Count;
+import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Ending;
@@ -109,6 +110,24 @@ class FloodTest {
 
     private static int storedBy(List<Writer> writers) {
         return writers.stream().mapToInt(writer -> writer.stored).sum();
+    }
+
+    @Test
+    void whileScansHoldAllTheSpareMemoryRowsKeepToTheirSurePartAndAreAllStored() {
+        node.kill();
+        cluster.setHeap(64L * MEMORY_BYTES);
+        node.start();
+        node.memoryFor(MemoryUse.SCANS).add(64L * MEMORY_BYTES);
+        List<Writer> flood = writersOf("shop.flood", 20);
+        flood.forEach(writer -> writer.send(40));
+
+        packSlowly(1, () -> world.runFor(Duration.ofSeconds(5)));
+        assertThat(node.memoryFor(MemoryUse.ROWS).heldBytes()).isBetween(MEMORY_BYTES / 8L, MEMORY_BYTES / 2L);
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(storedBy(flood)).isEqualTo(800);
+        assertThat(List.of(MemoryUse.ROWS, MemoryUse.PACKING))
+                .allMatch(use -> node.memoryFor(use).heldBytes() == 0);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
 import io.tidewater.simulator.world.Host;
@@ -50,7 +51,7 @@ final class Outsider implements AutoCloseable {
                 (_, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no rows are decoded here");
                 });
-        this.node = new Node(address, story.cluster.settings(), env);
+        this.node = new Node(address, story.cluster.settings(), NodeMemory.ample(story.cluster.settings()), env);
         if (nameless) {
             transport.admitBy((_, _, _) -> Futures.done());
         }

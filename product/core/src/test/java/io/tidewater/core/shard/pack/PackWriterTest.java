@@ -21,6 +21,7 @@ import io.tidewater.core.port.PackCache;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
@@ -48,7 +49,7 @@ class PackWriterTest {
     @AutoClose
     private final ThreadScheduler loop = new ThreadScheduler("test", Throwable::printStackTrace);
 
-    private final WorkerPool pool = new WorkerPool(Settings.defaults(), loop, Runnable::run);
+    private final WorkerPool pool = new WorkerPool(Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run);
     private final List<String> encoded = new ArrayList<>();
 
     @Test
