@@ -256,6 +256,7 @@ public final class NodeServer implements AutoCloseable {
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);
         own(listener);
+        own((AutoCloseable) connections::sendClientsAway);
         Duration drainTimeout = settings.get(Options.DRAIN_TIMEOUT);
         own((AutoCloseable) () -> drain(node, drainTimeout));
         if (exposure.sendsTokensInClear()) {

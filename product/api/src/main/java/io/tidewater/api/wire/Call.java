@@ -531,6 +531,10 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("ping")
     record Ping(NodeStatus sender) implements Call<Reply.Pong>, BetweenNodes {}
 
+    /** Asks a node to read a shard's log, since it is about to be handed the shard. It answers once it has. */
+    @JsonTypeName("prepare_shard")
+    record PrepareShard(String shard) implements Call<Reply.Done>, BetweenNodes {}
+
     /** Tells a node that a claim on this shard names it. */
     @JsonTypeName("adopt_shard")
     record AdoptShard(String shard) implements Call<Reply.Pong>, BetweenNodes {}

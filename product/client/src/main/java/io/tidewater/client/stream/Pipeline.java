@@ -33,6 +33,9 @@ final class Pipeline {
     /** With one, a stream that flushes rarely would wait twice for a slow node. */
     private static final int UNDER_WAY_WHILE_BEHIND = 2;
 
+    /** After an append that took this long, one is under way at a time. A second would carry a moment's rows at the price of many. */
+    private static final long FAR_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(Long.getLong("u", 2));
+
     /** Beside this many bytes of rows, an append's own cost is small. */
     private static final int MOST_JOINED_BYTES = 256 << 10;
 
@@ -45,7 +48,7 @@ final class Pipeline {
 
     private long sequence;
     private long unsentBytes;
-    private boolean lastWasLate;
+    private long lastTookNanos;
 
     /** A batch has been taken back, and nothing is sent until all before it are acknowledged. */
     private boolean draining;
@@ -129,14 +132,16 @@ final class Pipeline {
     }
 
     private boolean waitsForMore() {
-        return underWay.size() >= UNDER_WAY_WHILE_BEHIND
-                && unsentBytes < MOST_JOINED_BYTES
-                && unsent.element().joinable
-                && (lastWasLate || isLate(underWay.element()));
+        if (underWay.isEmpty() || unsentBytes >= MOST_JOINED_BYTES || !unsent.element().joinable) {
+            return false;
+        }
+        return lastTookNanos > FAR_BEHIND_NANOS
+                || (underWay.size() >= UNDER_WAY_WHILE_BEHIND
+                        && Math.max(lastTookNanos, ageOf(underWay.element())) > LATE_NANOS);
     }
 
-    private boolean isLate(Slot slot) {
-        return scheduler.nanoTime() - slot.sentNanos > LATE_NANOS;
+    private long ageOf(Slot slot) {
+        return scheduler.nanoTime() - slot.sentNanos;
     }
 
     private Slot takeNext() {
@@ -229,7 +234,7 @@ final class Pipeline {
     private void answered(Slot slot, boolean sentFirst, Reply.Appended reply, @Nullable TidewaterException refusal) {
         if (refusal == null && reply.nextOffset() == slot.nextOffset) {
             slot.stored = true;
-            lastWasLate = isLate(slot);
+            lastTookNanos = ageOf(slot);
         } else if (refusal == null) {
             String message =
                     "a batch that ends at " + slot.nextOffset + " was acknowledged as ending at " + reply.nextOffset();

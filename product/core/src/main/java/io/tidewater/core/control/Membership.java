@@ -66,6 +66,7 @@ public final class Membership {
     /** How long a ping has lately waited here, or at most neighbours. */
     private long slownessNanos;
 
+    private long starvedNanos;
     private long lastTickNanos;
     private long sampledNanos;
     private long lastHeartbeatNanos;
@@ -187,6 +188,7 @@ public final class Membership {
         latenessNanos = Math.max(0, now - lastTickNanos - timing.tick().toNanos());
         long answers = Outliers.middle(
                 peers.values().stream().filter(peer -> peer.watched).map(peer -> peer.answerNanos), 0L);
+        starvedNanos = peers.values().stream().filter(peer -> peer.watched).count() > 1 ? answers : 0;
         slownessNanos = Math.clamp(
                 Math.max(lag.tick(latenessNanos), answers),
                 slownessNanos - slownessNanos / 16,
@@ -211,7 +213,7 @@ public final class Membership {
         }
         if (!left
                 && now - lastHeartbeatNanos
-                        >= (anySuspect || duplicates.isInSight() ? timing.quickHeartbeat() : timing.slowHeartbeat())
+                        >= (anySuspect || duplicates.isInSight() ? timing.quickHeartbeat().plus(starvation().multipliedBy(Long.getLong("w", 1))) : timing.slowHeartbeat())
                                 .toNanos()) {
             if (duplicates.isDue()) {
                 // The heartbeat waits for the next tick, or it could overwrite what is looked for.
@@ -539,6 +541,10 @@ public final class Membership {
                 .toNanos();
     }
 
+    public Duration starvation() {
+        return Duration.ofNanos(Math.clamp(starvedNanos - timing.quickHeartbeat().toNanos(), 0, timing.failureTimeout().toNanos()));
+    }
+
     /** How much longer than usual a silence must last before this node, being slow itself, concludes anything from it. */
     Duration allowance() {
         return Duration.ofNanos(PATIENCE_PER_WAIT
@@ -680,7 +686,7 @@ public final class Membership {
         peer.reading = true;
         peer.nextReadNanos = began
                 + (peer.watched
-                        ? timing.tick().toNanos() / 2
+                        ? timing.tick().toNanos() / 2 + allowance().toNanos() * Long.getLong("r", 1) / 4
                         : Math.max(
                                 timing.slowHeartbeat().toNanos(),
                                 timing.heartbeatReadSpacing(peers.size(), farSuspects)

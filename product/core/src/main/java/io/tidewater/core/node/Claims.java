@@ -56,6 +56,8 @@ final class Claims {
     /** Beyond this many shards a node gathers for longer, so that its log writes do not grow with them. */
     private static final int SHARDS_AT_FULL_PACE = 6;
 
+    private static final long TIMEOUTS_TO_PREPARE = 2;
+
     private static final Duration SLOW_WRITE = Duration.ofMillis(400);
 
     /** Where a shard stands on this node. */
@@ -102,6 +104,12 @@ final class Claims {
     private final Listener listener;
     private final TreeMap<ShardId, State> states = new TreeMap<>(Comparator.comparing(ShardId::name));
     private final Map<ShardId, Stalls.Work> changing = new HashMap<>();
+
+    /** The replays of shards that are about to come. */
+    private final Map<ShardId, CompletableFuture<Replay.Result<Manifest>>> prepared = new HashMap<>();
+
+    /** The successors of shards that are about to go. Each reads one log at a time, since it may have just started. */
+    private final Map<ShardId, String> awaited = new HashMap<>();
 
     /** Rule R4: a claim is served under at most once. */
     private final Map<ShardId, Long> servedEpochs = new HashMap<>();
@@ -191,7 +199,20 @@ final class Claims {
 
     /** Starts taking the shard, unless it is here already. */
     void take(ShardId id) {
-        take(id, takeover -> takeover.runFrom(standby.replay(id)));
+        take(id, takeover -> takeover.runFrom(readLog(id)));
+    }
+
+    /** Reads the log while its owner still serves it. A takeover that goes on from there is only a slow replay (rule R4). */
+    CompletableFuture<?> prepare(ShardId id) {
+        CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
+        prepared.put(id, read);
+        loop.schedule(timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE), () -> prepared.remove(id, read));
+        return read;
+    }
+
+    private CompletableFuture<Replay.Result<Manifest>> readLog(ShardId id) {
+        CompletableFuture<Replay.Result<Manifest>> earlier = prepared.remove(id);
+        return earlier == null ? standby.replay(id) : replay.resume(id, earlier);
     }
 
     /** Stops at once, for a successor that is claiming the shard because this node is too slow to hand it over. */
@@ -201,11 +222,31 @@ final class Claims {
         shard.close("this node cannot keep up while others can");
     }
 
+    /** The shard is served until its successor has read the log, so writers wait only for the end of it to be read. */
+    void handOver(Shard shard, NodeStatus successor) {
+        if (awaited.containsValue(successor.address())) {
+            return;
+        }
+        awaited.put(shard.id(), successor.address());
+        var ready = peers.send(successor.address(), List.of(new Call.PrepareShard(shard.id().name())));
+        loop.resume(loop.cancelAfter(timeout.multipliedBy(TIMEOUTS_TO_PREPARE), ready)).whenComplete((_, _) -> {
+            awaited.remove(shard.id());
+            if (shard.isOpen() && membership.reaches(successor.address())) {
+                handOverNow(shard, successor);
+            }
+        });
+    }
+
+    /** Whether the shard's successor is reading its log. */
+    boolean isPromised(Shard shard) {
+        return awaited.containsKey(shard.id());
+    }
+
     /**
      * Writes the successor's claim. If that is stuck behind earlier writes, which may be the reason for the move, the
      * log is closed without it, and the successor claims the shard for itself.
      */
-    void handOver(Shard shard, NodeStatus successor) {
+    void handOverNow(Shard shard, NodeStatus successor) {
         enter(shard.id(), new Leaving(shard, successor.address()));
         shard.handOver(new LogRecord.Claim(successor.address(), successor.run()));
         loop.schedule(timeout, () -> shard.close("the store was too slow to take its successor's claim"));
@@ -353,6 +394,7 @@ final class Claims {
         return node.settings()
                 .gather()
                 .multipliedBy(Math.clamp(states.size(), SHARDS_AT_FULL_PACE, 5 * SHARDS_AT_FULL_PACE))
-                .dividedBy(SHARDS_AT_FULL_PACE);
+                .dividedBy(SHARDS_AT_FULL_PACE)
+                .plus(membership.starvation().multipliedBy(Long.getLong("g", 4)).dividedBy(4));
     }
 }

@@ -168,9 +168,14 @@ final class Mover {
         return false;
     }
 
-    /** @param unpacked whether to go ahead though the successor will have a long log to read */
-    private void handOver(Shard shard, NodeStatus to, boolean unpacked) {
-        if ((unpacked || shard.shortenLog()) && membership.confirms(to.address())) {
+    /** @param hurried whether to go ahead though writers will wait while the successor reads a long log */
+    private void handOver(Shard shard, NodeStatus to, boolean hurried) {
+        if (claims.isPromised(shard) || !(hurried || shard.shortenLog()) || !membership.confirms(to.address())) {
+            return;
+        }
+        if (hurried) {
+            claims.handOverNow(shard, to);
+        } else {
             claims.handOver(shard, to);
         }
     }

@@ -328,6 +328,7 @@ public final class Node {
                 membership.pingedBy(ping.sender());
                 reply.complete(new Reply.Pong(status()));
             }
+            case Call.PrepareShard coming -> report(controller().prepare(coming.shard()), reply);
             case Call.AdoptShard adopt -> {
                 controller().adopt(adopt.shard());
                 reply.complete(new Reply.Pong(status()));

@@ -214,6 +214,10 @@ final class NodeController implements Claims.Listener {
                         .toList());
     }
 
+    CompletableFuture<?> prepare(String shard) {
+        return claims.prepare(ShardId.parse(shard, map.roots()));
+    }
+
     void adopt(String shard) {
         if (!drained.isDone()) {
             map.learn(shard);

@@ -15,12 +15,14 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -49,6 +51,9 @@ public final class Connections {
     /** With a handshake of 1.4 ms, this costs each event loop 3% of a core. */
     private static final Duration BETWEEN_TURNS = Duration.ofMillis(50);
 
+    private static final Duration BETWEEN_FAREWELLS = Duration.ofMillis(15);
+    private static final Duration ALL_FAREWELLS = Duration.ofSeconds(Long.getLong("f", 4));
+
     /** When the connection's handshake was queued. */
     static final AttributeKey<Long> SHAKING_HANDS = AttributeKey.valueOf("shaking hands");
 
@@ -63,7 +68,7 @@ public final class Connections {
 
     private volatile Predicate<Grant> stands = _ -> true;
 
-    private record Admitted(Grant grant, Upgraded socket) {}
+    private record Admitted(Grant grant, Upgraded socket, boolean isClients) {}
 
     public Connections(int limit) {
         this(limit, BETWEEN_TURNS);
@@ -99,6 +104,16 @@ public final class Connections {
     public void keepOnly(Set<Grant> grants) {
         stands = grants::contains;
         admitted.forEach(this::closeIfRevoked);
+    }
+
+    /** Closes clients' WebSockets one after another, so that other nodes do not get their handshakes all at once. It blocks. */
+    public void sendClientsAway() throws InterruptedException {
+        var clients = new ArrayList<>(admitted.entrySet());
+        clients.removeIf(client -> !client.getValue().isClients());
+        for (var client : clients) {
+            client.getKey().eventLoop().execute(client.getValue().socket()::close);
+            TimeUnit.NANOSECONDS.sleep(Math.min(BETWEEN_FAREWELLS.toNanos(), ALL_FAREWELLS.toNanos() / clients.size()));
+        }
     }
 
     private void closeIfRevoked(Channel channel, Admitted one) {
@@ -163,7 +178,7 @@ public final class Connections {
         }
 
         void upgraded(HttpConnection connection, Channel channel, Upgraded socket, Grant grant) {
-            var one = new Admitted(grant, socket);
+            var one = new Admitted(grant, socket, candidates.containsKey(connection));
             admitted.put(channel, one);
             closeIfRevoked(channel, one);
             candidates.replace(
