@@ -186,6 +186,11 @@ public final class Directory {
         return loop.nanoTime() - changedNanos > REST.toNanos();
     }
 
+    /** Whether this run of the node is still among the takers. */
+    public boolean mayHaveShards(NodeStatus node) {
+        return survey.takers().stream().anyMatch(taker -> taker.run().equals(node.run()));
+    }
+
     public List<Orphan> orphans() {
         return orphans;
     }

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,7 @@ final class Claims {
     /** Beyond this many shards a node gathers for longer, so that its log writes do not grow with them. */
     private static final int SHARDS_AT_FULL_PACE = 6;
 
-    private static final long TIMEOUTS_TO_PREPARE = 2;
+    private static final long TIMEOUTS_TO_PREPARE = 3;
 
     private static final Duration SLOW_WRITE = Duration.ofMillis(400);
 
@@ -223,7 +224,7 @@ final class Claims {
     }
 
     /** The shard is served until its successor has read the log, so writers wait only for the end of it to be read. */
-    void handOver(Shard shard, NodeStatus successor) {
+    void handOver(Shard shard, NodeStatus successor, BooleanSupplier stillFit) {
         if (awaited.containsValue(successor.address())) {
             return;
         }
@@ -231,7 +232,7 @@ final class Claims {
         var ready = peers.send(successor.address(), List.of(new Call.PrepareShard(shard.id().name())));
         loop.resume(loop.cancelAfter(timeout.multipliedBy(TIMEOUTS_TO_PREPARE), ready)).whenComplete((_, _) -> {
             awaited.remove(shard.id());
-            if (shard.isOpen() && membership.reaches(successor.address())) {
+            if (shard.isOpen() && stillFit.getAsBoolean()) {
                 handOverNow(shard, successor);
             }
         });
@@ -394,7 +395,6 @@ final class Claims {
         return node.settings()
                 .gather()
                 .multipliedBy(Math.clamp(states.size(), SHARDS_AT_FULL_PACE, 5 * SHARDS_AT_FULL_PACE))
-                .dividedBy(SHARDS_AT_FULL_PACE)
-                .plus(membership.starvation().multipliedBy(Long.getLong("g", 4)).dividedBy(4));
+                .dividedBy(SHARDS_AT_FULL_PACE);
     }
 }

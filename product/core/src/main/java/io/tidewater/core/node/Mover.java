@@ -12,12 +12,13 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Shard;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Does this node's part in moving shards: it takes those that have lost their owner, and hands over or splits those that the
@@ -32,9 +33,14 @@ final class Mover {
     private final Membership membership;
     private final Directory directory;
     private final Claims claims;
+
+    /** Shards that have been packed for their move, and need not be again while they wait for their turn. */
+    private final Set<Shard> packed = new HashSet<>();
+
     private List<String> formerShards = List.of();
     private long unhurriedNanos;
-    private @Nullable Long leavingSinceNanos;
+    private int leftToHandOver = Integer.MAX_VALUE;
+    private long progressedNanos;
 
     Mover(Scheduler loop, Timing timing, ShardMap map, Membership membership, Directory directory, Claims claims) {
         this.loop = loop;
@@ -156,11 +162,12 @@ final class Mover {
                 || (claims.isQuiet() && claims.served().isEmpty())) {
             return true;
         }
-        if (leavingSinceNanos == null) {
-            leavingSinceNanos = loop.nanoTime();
+        if (claims.served().size() < leftToHandOver) {
+            leftToHandOver = claims.served().size();
+            progressedNanos = loop.nanoTime();
         }
         boolean overdue =
-                loop.nanoTime() - leavingSinceNanos > timing.isolation().toNanos();
+                loop.nanoTime() - progressedNanos > timing.isolation().toNanos();
         placement
                 .apply(reached)
                 .moves()
@@ -170,13 +177,17 @@ final class Mover {
 
     /** @param hurried whether to go ahead though writers will wait while the successor reads a long log */
     private void handOver(Shard shard, NodeStatus to, boolean hurried) {
-        if (claims.isPromised(shard) || !(hurried || shard.shortenLog()) || !membership.confirms(to.address())) {
+        if (!hurried && !packed.contains(shard) && shard.shortenLog()) {
+            packed.add(shard);
+            loop.schedule(timing.discovery(), () -> packed.remove(shard));
+        }
+        if (claims.isPromised(shard) || !(hurried || packed.contains(shard)) || !membership.confirms(to.address())) {
             return;
         }
         if (hurried) {
             claims.handOverNow(shard, to);
         } else {
-            claims.handOver(shard, to);
+            claims.handOver(shard, to, () -> membership.reaches(to.address()) && directory.mayHaveShards(to));
         }
     }
 }

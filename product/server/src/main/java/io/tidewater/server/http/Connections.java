@@ -52,7 +52,7 @@ public final class Connections {
     private static final Duration BETWEEN_TURNS = Duration.ofMillis(50);
 
     private static final Duration BETWEEN_FAREWELLS = Duration.ofMillis(15);
-    private static final Duration ALL_FAREWELLS = Duration.ofSeconds(Long.getLong("f", 4));
+    private static final Duration ALL_FAREWELLS = Duration.ofSeconds(4);
 
     /** When the connection's handshake was queued. */
     static final AttributeKey<Long> SHAKING_HANDS = AttributeKey.valueOf("shaking hands");

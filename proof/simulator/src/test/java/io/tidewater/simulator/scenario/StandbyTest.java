@@ -1,5 +1,6 @@
 package io.tidewater.simulator.scenario;
 
+import static io.tidewater.simulator.scenario.Story.reading;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,10 +128,5 @@ class StandbyTest {
         assertThat(story.manifest().holdings().packs().getFirst().key()).isEqualTo(pack);
         assertThat(story.owner()).isNotEqualTo(old);
         assertThat(old.disk().holds(pack)).isFalse();
-    }
-
-    private static Predicate<StoreRequest> reading(String partOfKey) {
-        return request ->
-                request.verb() == StoreRequest.Verb.GET && request.key().contains(partOfKey);
     }
 }

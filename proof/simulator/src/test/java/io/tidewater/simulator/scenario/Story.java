@@ -244,4 +244,9 @@ final class Story implements AutoCloseable {
         ending.awaitUnattendedWork();
         ending.awaitCleanBucket();
     }
+
+    static Predicate<StoreRequest> reading(String partOfKey) {
+        return request ->
+                request.verb() == StoreRequest.Verb.GET && request.key().contains(partOfKey);
+    }
 }
