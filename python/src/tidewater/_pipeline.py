@@ -25,6 +25,9 @@ _LATE_SECONDS = 0.5
 # With one, a stream that flushes rarely would wait twice for a slow node.
 _UNDER_WAY_WHILE_BEHIND = 2
 
+# After an append that took this long, one is under way at a time. A second would carry only a moment's rows.
+_FAR_BEHIND_SECONDS = 2
+
 # Beside this many bytes of rows, an append's own cost is small.
 _MOST_JOINED_BYTES = 256 << 10
 
@@ -85,7 +88,7 @@ class Pipeline:
         # A batch has been taken back, and nothing is sent until all before it are acknowledged.
         self._draining = False
         self._unsent_bytes = 0
-        self._last_was_late = False
+        self._last_took = 0.0
         self._now = asyncio.get_running_loop().time
         self._failure: TidewaterError | None = None
 
@@ -139,15 +142,15 @@ class Pipeline:
             self._under_way.append(slot)
 
     def _waits_for_more(self) -> bool:
-        return (
+        if not self._under_way or self._unsent_bytes >= _MOST_JOINED_BYTES or not self._unsent[0].joinable:
+            return False
+        return self._last_took > _FAR_BEHIND_SECONDS or (
             len(self._under_way) >= _UNDER_WAY_WHILE_BEHIND
-            and self._unsent_bytes < _MOST_JOINED_BYTES
-            and self._unsent[0].joinable
-            and (self._last_was_late or self._is_late(self._under_way[0]))
+            and max(self._last_took, self._age_of(self._under_way[0])) > _LATE_SECONDS
         )
 
-    def _is_late(self, slot: _Slot) -> bool:
-        return self._now() - slot.sent_at > _LATE_SECONDS
+    def _age_of(self, slot: _Slot) -> float:
+        return self._now() - slot.sent_at
 
     def _take_next(self) -> _Slot:
         parts = [first := self._unsent.popleft()]
@@ -193,7 +196,7 @@ class Pipeline:
             return
         if not isinstance(refusal, TidewaterError):
             slot.stored = (acknowledged := attempt.result().get("next_offset")) == slot.next_offset
-            self._last_was_late = self._is_late(slot)
+            self._last_took = self._age_of(slot)
             if not slot.stored:
                 message = f"a batch that ends at {slot.next_offset} was acknowledged as ending at {acknowledged}"
                 slot.refusal = TidewaterError(ErrorCode.INTERNAL, message)

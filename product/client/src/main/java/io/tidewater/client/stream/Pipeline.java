@@ -34,7 +34,7 @@ final class Pipeline {
     private static final int UNDER_WAY_WHILE_BEHIND = 2;
 
     /** After an append that took this long, one is under way at a time. A second would carry a moment's rows at the price of many. */
-    private static final long FAR_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(Long.getLong("u", 2));
+    private static final long FAR_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Beside this many bytes of rows, an append's own cost is small. */
     private static final int MOST_JOINED_BYTES = 256 << 10;

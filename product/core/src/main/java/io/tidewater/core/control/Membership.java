@@ -58,6 +58,7 @@ public final class Membership {
     private final DuplicateAddressCheck duplicates;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
     private @Nullable CompletableFuture<?> inherited;
+    private CompletableFuture<?> lastBeat = Futures.done();
     private int restarts;
     private List<String> formerShards = List.of();
     private boolean ringChanged;
@@ -66,7 +67,6 @@ public final class Membership {
     /** How long a ping has lately waited here, or at most neighbours. */
     private long slownessNanos;
 
-    private long starvedNanos;
     private long lastTickNanos;
     private long sampledNanos;
     private long lastHeartbeatNanos;
@@ -188,7 +188,6 @@ public final class Membership {
         latenessNanos = Math.max(0, now - lastTickNanos - timing.tick().toNanos());
         long answers = Outliers.middle(
                 peers.values().stream().filter(peer -> peer.watched).map(peer -> peer.answerNanos), 0L);
-        starvedNanos = peers.values().stream().filter(peer -> peer.watched).count() > 1 ? answers : 0;
         slownessNanos = Math.clamp(
                 Math.max(lag.tick(latenessNanos), answers),
                 slownessNanos - slownessNanos / 16,
@@ -213,13 +212,14 @@ public final class Membership {
         }
         if (!left
                 && now - lastHeartbeatNanos
-                        >= (anySuspect || duplicates.isInSight() ? timing.quickHeartbeat().plus(starvation().multipliedBy(Long.getLong("w", 1))) : timing.slowHeartbeat())
+                        >= (anySuspect || duplicates.isInSight() ? timing.quickHeartbeat() : timing.slowHeartbeat())
                                 .toNanos()) {
             if (duplicates.isDue()) {
                 // The heartbeat waits for the next tick, or it could overwrite what is looked for.
                 duplicates.look(ownStatus.get());
-            } else {
-                beat();
+            } else if (lastBeat.isDone() || now - lastHeartbeatNanos >= allowance().toNanos() / 4) {
+                // On a slow node another would only queue behind the last.
+                lastBeat = beat();
             }
         }
         if (now - nextDiscoveryNanos >= 0) {
@@ -541,10 +541,6 @@ public final class Membership {
                 .toNanos();
     }
 
-    public Duration starvation() {
-        return Duration.ofNanos(Math.clamp(starvedNanos - timing.quickHeartbeat().toNanos(), 0, timing.failureTimeout().toNanos()));
-    }
-
     /** How much longer than usual a silence must last before this node, being slow itself, concludes anything from it. */
     Duration allowance() {
         return Duration.ofNanos(PATIENCE_PER_WAIT
@@ -680,13 +676,16 @@ public final class Membership {
         }
     }
 
-    /** Only a read that began after the timeout, and succeeded, shows that a heartbeat has stopped. */
+    /**
+     * Only a read that began after the timeout, and succeeded, shows that a heartbeat has stopped. A slow node finds every peer
+     * suspect, and concludes late anyway, so it reads seldom.
+     */
     private void readHeartbeat(Peer peer, int farSuspects) {
         long began = loop.nanoTime();
         peer.reading = true;
         peer.nextReadNanos = began
                 + (peer.watched
-                        ? timing.tick().toNanos() / 2 + allowance().toNanos() * Long.getLong("r", 1) / 4
+                        ? timing.tick().toNanos() / 2 + allowance().toNanos() / 4
                         : Math.max(
                                 timing.slowHeartbeat().toNanos(),
                                 timing.heartbeatReadSpacing(peers.size(), farSuspects)
