@@ -1281,12 +1281,13 @@ components:
     NodeReport:
       type: object
       description: What a node has measured in the last few seconds, for the placer.
-      required: [map, load, peers, buckets, doubts_store, indivisible]
+      required: [map, load, flooded, peers, buckets, doubts_store, indivisible]
       properties:
         map: {type: integer, format: int64}
         load: {type: integer, format: int64}
         peers: {type: array, items: {$ref: '#/components/schemas/PeerWait'}}
         buckets: {type: array, items: {$ref: '#/components/schemas/BucketWait'}}
+        flooded: {type: boolean, description: Writers have lately waited there for room.}
         doubts_store: {type: boolean}
         upload_millis: {type: integer, format: int64}
         indivisible: {type: array, items: {type: string}}

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param map the number of the newest cluster map that it has read
  * @param load what its shards are offered just now, in bytes a second
+ * @param flooded writers have lately waited there for room among its rows
  * @param peers how long its neighbours take to answer it. One that is prompt is left out
  * @param buckets how long its writes take in each bucket that holds one of its logs, or that it has probed
  * @param doubtsStore the store has lately kept it waiting, so its neighbours should probe the same buckets
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         long map,
         long load,
+        boolean flooded,
         List<PeerWait> peers,
         List<BucketWait> buckets,
         boolean doubtsStore,

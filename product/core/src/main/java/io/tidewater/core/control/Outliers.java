@@ -212,12 +212,13 @@ final class Outliers {
         return report == null ? 0 : (double) report.load() / Placement.capacityOf(node);
     }
 
-    /** In a flood some node is the first to be late, and the others have no more room than it has. */
+    /** In a flood some node is the latest, and the others have no more room than it has. */
     private static boolean isSurging(NodeStatus node) {
         double lasting = node.shards().stream()
                 .mapToDouble(shard -> (double) shard.load())
                 .sum();
-        return useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
+        NodeReport report = node.report();
+        return (report != null && report.flooded()) || useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
     }
 
     /** Its part of the hash space for its size, in units that serve only to compare nodes. */

@@ -175,6 +175,7 @@ final class NodeController implements Claims.Listener {
         return new NodeReport(
                 placer.map().number(),
                 load,
+                pools.isFlooded(),
                 peerWaits,
                 storeWaits.figures(),
                 storeWaits.doubts(),

@@ -110,7 +110,7 @@ final class Backlog {
         return memory.heldBytes() > memory.limitBytes() / 2;
     }
 
-    private boolean isFlooded() {
+    boolean isFlooded() {
         return loop.nanoTime() - floodedUntilNanos < 0;
     }
 

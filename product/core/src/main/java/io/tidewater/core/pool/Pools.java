@@ -45,6 +45,11 @@ public final class Pools {
         return schemas;
     }
 
+    /** Whether writers have lately waited for room. */
+    public boolean isFlooded() {
+        return backlog.isFlooded();
+    }
+
     /** The rows in memory that packing can free now. */
     public long packableBytes() {
         return backlog.packableBytes();

@@ -45,6 +45,7 @@ class PlacementTest {
     private final Map<String, Long> epochs = new HashMap<>();
     private final ShardMap known = new ShardMap(ROOTS);
     private int surge = 1;
+    private boolean flooded;
     private final Set<String> catchingUp = new HashSet<>();
     private ClusterMap map = ClusterMap.empty(0);
 
@@ -254,6 +255,15 @@ class PlacementTest {
         assertThat(destinations()).hasSize(4);
 
         surge = 3;
+        assertThat(destinations()).isEmpty();
+    }
+
+    @Test
+    void norIsTheLatestInAFloodThatHasBecomeTheUsualLoad() {
+        growTo(3);
+        answerIn(150, "n1");
+        flooded = true;
+
         assertThat(destinations()).isEmpty();
     }
 
@@ -507,6 +517,7 @@ class PlacementTest {
         return new NodeReport(
                 map.number(),
                 surge * shards.stream().flatMapToLong(this::loadsIn).sum(),
+                flooded,
                 answers.values().stream()
                         .filter(wait -> !wait.address().equals(node))
                         .toList(),

@@ -19,6 +19,7 @@ public enum Cost {
     /** What an answer costs besides its frame, if it is a failure. */
     REFUSAL(30_000, true),
     HANDSHAKE(2_500_000, true),
+    PEER_HANDSHAKE(2_500_000, false),
     /** The loop's work for one call of a job. */
     CALL(15_000, true),
     /** To or from a client, a peer or the store. */

@@ -99,7 +99,7 @@ final class Door {
             Connection next = (isLong ? handshakes.removeLast() : handshakes.removeFirst()).connection;
             // Nothing is signed for a client that has gone.
             if (!next.isFromClient() || accepted.contains(next)) {
-                world.spend(Cost.HANDSHAKE, 1);
+                world.spend(next.isFromClient() ? Cost.HANDSHAKE : Cost.PEER_HANDSHAKE, 1);
             }
             next.greet();
         });

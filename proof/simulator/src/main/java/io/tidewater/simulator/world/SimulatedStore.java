@@ -34,6 +34,9 @@ public final class SimulatedStore {
     /** Nodes see the objects as striped over this many buckets, unless the store is made with another number. */
     public static final int STRIPES = 2;
 
+    /** A real node sends files and packs on threads of their own, so that no log write waits behind them. */
+    private static final int BULK_BYTES = 64 << 10;
+
     private static final byte[] NO_BYTES = {};
 
     private final World world;
@@ -193,11 +196,21 @@ public final class SimulatedStore {
         return new View(host);
     }
 
-    private <T> CompletableFuture<T> exchange(StoreRequest request, Scheduler thread, Supplier<T> effect) {
+    private <T> CompletableFuture<T> exchange(StoreRequest request, Scheduler thread, Scheduler bulk, Supplier<T> effect) {
         requests++;
         observers.forEach(observer -> observer.sent(request));
         var exchange = new Exchange<>(request, thread, effect);
         world.spend(Cost.STORE_REQUEST, 1);
+        if (request.verb() == Verb.PUT
+                && request.bytes().length >= BULK_BYTES
+                && request.sender().hardware().isPresent()) {
+            bulk.execute(() -> send(request, exchange));
+            return exchange.answer;
+        }
+        return send(request, exchange);
+    }
+
+    private <T> CompletableFuture<T> send(StoreRequest request, Exchange<T> exchange) {
         world.spend(Cost.BYTE_MOVED, request.bytes().length);
         for (Rule<StoreRequest, Duration> delay : delays) {
             if (delay.takes(request)) {
@@ -344,14 +357,16 @@ public final class SimulatedStore {
         private final Buckets buckets = new Buckets(stripes, ShardStriping.INSTANCE);
         private final Host host;
         private final Scheduler thread;
+        private final Scheduler bulk;
 
         View(Host host) {
             this.host = host;
             this.thread = host.newThread();
+            this.bulk = host.newThread();
         }
 
         private <T> CompletableFuture<T> submit(StoreRequest request, Supplier<T> effect) {
-            return exchange(request, thread, effect);
+            return exchange(request, thread, bulk, effect);
         }
 
         private StoreRequest request(Verb verb, String key, byte[] bytes) {

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * middle. It is {@code scripts/trouble} at a tenth of the size, without a clock. {@code -Dtimeline=true} prints each second.
  */
 final class Rig {
+    static final long SEED = Long.getLong("seed", 1);
     static final int START = 30;
     static final int BURST = 45;
     static final int END = 60;
@@ -42,20 +43,22 @@ final class Rig {
 
     private static final int LAST_SECOND = 160;
 
-    final World world = new World(Long.getLong("seed", 1), Boolean.getBoolean("trace") ? System.out::println : null);
+    final World world;
     final Cluster cluster;
     final Load load;
     private final Ending ending;
-    private final Figures figures = new Figures(world);
+    private final Figures figures;
     private final Map<String, Integer> bucketsOfLogs = new HashMap<>();
     private Duration busy = Duration.ZERO;
 
     Rig(int nodes) {
-        this(nodes, Settings.builder());
+        this(nodes, SEED);
     }
 
     /** A node has half a core, and a hundredth of the default budgets, so that they fill in as many seconds as a real node's. */
-    Rig(int nodes, Settings.Builder settings) {
+    Rig(int nodes, long seed) {
+        world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
+        figures = new Figures(world);
         var store = new SimulatedStore(world, BUCKETS);
         store.setWeather(new SimulatedStore.Weather(100, 0, List.of(), 1000));
         store.observe(new SimulatedStore.Observer() {
@@ -71,7 +74,7 @@ final class Rig {
         int shardsPerNode = Math.min(4, 1000 / nodes);
         cluster = new Cluster(
                 world,
-                settings.shards(shardsPerNode * nodes)
+                Settings.builder().shards(shardsPerNode * nodes)
                         .shardsPerNode(shardsPerNode)
                         .memoryBytes(20 << 20)
                         .build(),

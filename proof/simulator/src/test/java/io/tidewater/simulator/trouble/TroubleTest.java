@@ -68,7 +68,16 @@ class TroubleTest {
             value = "K32: a flood slows other tables by a little too much",
             withExceptions = MultipleFailuresError.class)
     void twiceTheCapacitySparesOtherTables() {
-        Figures figures = overload(OVERLOADED_NODES).figures();
+        Overload overload = overload(OVERLOADED_NODES);
+        assertSpared(overload.figures());
+        // One seed meets the limits by luck about one time in four.
+        for (long seed = Rig.SEED + 1; seed < Rig.SEED + 5; seed++) {
+            var rig = new Rig(OVERLOADED_NODES, seed);
+            assertSpared(rig.run(() -> rig.load.surgeTo(2 * overload.capacity())));
+        }
+    }
+
+    private static void assertSpared(Figures figures) {
         double calmBurst = calmBurst(OVERLOADED_NODES);
 
         assertSoftly(limits -> {
@@ -94,9 +103,6 @@ class TroubleTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K33: nodes that are all slow serve too little",
-            withExceptions = MultipleFailuresError.class)
     void nodesThatAllCrawlServeWhatTheyCan() {
         Figures figures = allCrawl(NODES);
 
