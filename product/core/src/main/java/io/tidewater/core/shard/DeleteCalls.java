@@ -165,12 +165,13 @@ final class DeleteCalls {
                             : context.log().barrier(Pace.GATHER))
                     .thenApply(_ -> {
                         SavedCut cut = require(lookup.existing(ref), call);
-                        if (delete.ended.state() == Future.State.FAILED) {
+                        // One that was given up while this answer waited for the log begins again at the next call.
+                        if (delete.ended.state() == Future.State.FAILED && delete.wanted) {
                             deletes.remove(delete.call, delete);
                             throw TidewaterException.from(delete.ended.exceptionNow());
                         }
                         return new Reply.Deleted(
-                                cut.rows(), delete.ended.isDone() ? goneByMillis() : null, delete.cause());
+                                cut.rows(), delete.ended.state() == Future.State.SUCCESS ? goneByMillis() : null, delete.cause());
                     });
         });
     }
