@@ -19,6 +19,7 @@ since that is what a backlog is in proportion to.
 | A node that stutters | The pings between its pauses are quick, and hid the slow ones. Above a quarter of the samples it was never set aside | An answer stands for as long as it took, up to 400 ms | 5.1, now 4.3 |
 | Two of four crawl | A verdict needs all three watchers. The window was 50 ticks, and a slow watcher's ticks are late | A sample stands for the ticks that were missed | 5.5 and 6.7, now 5.3 and 5.1 |
 | The same | The first to be found gave a shard to the second, which took another second to give it up | A node whose upper quartile stands out takes no shards from an emptied one | not measured |
+| A bad link, with two of four shards idle | An idle log counted as a prompt one, so "most logs" were never late | While several logs are late, idle ones are left out | never relieved in one seed of `LoadedPlacementTest` |
 | Pauses that pass for deaths | Each death wiped the node's record | Only a restart does | no change. Found by reading |
 
 A bad link cannot be relieved in much under 4.5 s, since a stall of 4 s must move nothing, and until then the two look alike.

@@ -41,8 +41,8 @@ import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.tables.CheckpointsApi;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.DeleteApi;
-import io.tidewater.server.tables.NamespacesApi;
 import io.tidewater.server.tables.MetadataFiles;
+import io.tidewater.server.tables.NamespacesApi;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
@@ -136,7 +136,8 @@ public final class NodeServer implements AutoCloseable {
             @Nullable BiFunction<String, Duration, Optional<String>> signer,
             @Nullable ReadSigner readSigner) {}
 
-    private static NodeServer start(ServerSettings settings, NodeMemory memory, Function<Deque<AutoCloseable>, Storage> openStorage) {
+    private static NodeServer start(
+            ServerSettings settings, NodeMemory memory, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
         try {
             var exposure = new Exposure(settings);
@@ -220,8 +221,14 @@ public final class NodeServer implements AutoCloseable {
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(
                 settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));
-        var scans =
-                new ScanApi(client, new PinnedVersions(client, store, lake), lake, generations, urls, memory.pool(MemoryUse.SCANS), threads.scans());
+        var scans = new ScanApi(
+                client,
+                new PinnedVersions(client, store, lake),
+                lake,
+                generations,
+                urls,
+                memory.pool(MemoryUse.SCANS),
+                threads.scans());
         gateway.answerScansWith(scans::answer);
         metrics.watch(scans.counts());
         endpoints.add(scans.endpoint());

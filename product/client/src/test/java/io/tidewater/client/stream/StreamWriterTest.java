@@ -147,8 +147,11 @@ class StreamWriterTest {
         sent.get(0).answer(new Reply.Appended(1));
         clock.runFor(Duration.ZERO);
 
-        assertThat(nodes.requests).hasSize(4);
+        assertThat(nodes.requests).hasSize(3);
         assertThat(nodes.requests.get(2).calls()).isEqualTo(sent.get(1).calls());
+        nodes.requests.get(2).answer(new Reply.Appended(2));
+        clock.runFor(Duration.ZERO);
+        assertThat(nodes.requests).hasSize(4);
     }
 
     @Test

@@ -217,7 +217,8 @@ public final class Membership {
             if (duplicates.isDue()) {
                 // The heartbeat waits for the next tick, or it could overwrite what is looked for.
                 duplicates.look(ownStatus.get());
-            } else if (lastBeat.isDone() || now - lastHeartbeatNanos >= allowance().toNanos() / 4) {
+            } else if (lastBeat.isDone()
+                    || now - lastHeartbeatNanos >= allowance().toNanos() / 4) {
                 // On a slow node another would only queue behind the last.
                 lastBeat = beat();
             }

@@ -218,7 +218,8 @@ final class Outliers {
                 .mapToDouble(shard -> (double) shard.load())
                 .sum();
         NodeReport report = node.report();
-        return (report != null && report.flooded()) || useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
+        return (report != null && report.flooded())
+                || useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
     }
 
     /** Its part of the hash space for its size, in units that serve only to compare nodes. */

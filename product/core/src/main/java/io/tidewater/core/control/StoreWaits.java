@@ -104,16 +104,22 @@ public final class StoreWaits {
         var measured = new TreeSet<>(doubted);
         measured.addAll(logs.keySet());
         waits.keySet().retainAll(measured);
+        boolean severalAreLate = logs.values().stream()
+                        .flatMap(List::stream)
+                        .filter(wait -> wait.compareTo(timing.tick()) > 0)
+                        .count()
+                > 1;
         figures = measured.stream()
-                .map(bucket -> sample(bucket, logs.getOrDefault(bucket, List.of())))
+                .map(bucket -> sample(bucket, logs.getOrDefault(bucket, List.of()), severalAreLate))
                 .toList();
     }
 
-    private NodeReport.BucketWait sample(int bucket, List<Duration> logs) {
+    /** @param severalAreLate then it is not one shard's trouble, and a log that has nothing to write is no sign of health */
+    private NodeReport.BucketWait sample(int bucket, List<Duration> logs, boolean severalAreLate) {
+        Stream<Duration> telling = logs.stream().filter(wait -> wait.isPositive() || !severalAreLate);
         Probe probe = probes.get(bucket);
         Waits recent = waits.computeIfAbsent(bucket, _ -> new Waits());
-        long wait = Math.max(
-                Outliers.middle(logs.stream(), Duration.ZERO).toNanos(), probe == null ? 0 : probe.waitNanos());
+        long wait = Math.max(Outliers.middle(telling, Duration.ZERO).toNanos(), probe == null ? 0 : probe.waitNanos());
         // A probe is given up and a log write is not, so in a bucket that is down for all, a node with a log would
         // stand out.
         recent.sample(Math.min(wait, 2 * timing.failureTimeout().toNanos()), 1);

@@ -60,7 +60,8 @@ public final class ReplayMemory implements Replay.Pacer {
         if (oldestFirst.getOrDefault(shard, 0L) == 0) {
             return true;
         }
-        return servedBytes <= memory.mostBytes() + memory.mostBytes() / 2 && (memory.freeBytes() >= 0 || isFirstWithRows(shard));
+        return servedBytes <= memory.mostBytes() + memory.mostBytes() / 2
+                && (memory.freeBytes() >= 0 || isFirstWithRows(shard));
     }
 
     private boolean isFirstWithRows(ShardId shard) {

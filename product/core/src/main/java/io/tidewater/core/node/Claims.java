@@ -132,7 +132,8 @@ final class Claims {
         this.membership = membership;
         this.replayMemory = new ReplayMemory(loop, pools.memoryFor(MemoryUse.REPLAYS));
         this.replay = Shard.replay(node.env(), map.roots(), replayMemory);
-        this.standby = new Standby(mine.address(), node, map, membership, replay, pools.memoryFor(MemoryUse.STANDBY), this::isHurried);
+        this.standby = new Standby(
+                mine.address(), node, map, membership, replay, pools.memoryFor(MemoryUse.STANDBY), this::isHurried);
         this.peers = peers;
         this.listener = listener;
     }
@@ -229,13 +230,15 @@ final class Claims {
             return;
         }
         awaited.put(shard.id(), successor.address());
-        var ready = peers.send(successor.address(), List.of(new Call.PrepareShard(shard.id().name())));
-        loop.resume(loop.cancelAfter(timeout.multipliedBy(TIMEOUTS_TO_PREPARE), ready)).whenComplete((_, _) -> {
-            awaited.remove(shard.id());
-            if (shard.isOpen() && stillFit.getAsBoolean()) {
-                handOverNow(shard, successor);
-            }
-        });
+        var ready = peers.send(
+                successor.address(), List.of(new Call.PrepareShard(shard.id().name())));
+        loop.resume(loop.cancelAfter(timeout.multipliedBy(TIMEOUTS_TO_PREPARE), ready))
+                .whenComplete((_, _) -> {
+                    awaited.remove(shard.id());
+                    if (shard.isOpen() && stillFit.getAsBoolean()) {
+                        handOverNow(shard, successor);
+                    }
+                });
     }
 
     /** Whether the shard's successor is reading its log. */

@@ -166,8 +166,7 @@ final class Mover {
             leftToHandOver = claims.served().size();
             progressedNanos = loop.nanoTime();
         }
-        boolean overdue =
-                loop.nanoTime() - progressedNanos > timing.isolation().toNanos();
+        boolean overdue = loop.nanoTime() - progressedNanos > timing.isolation().toNanos();
         placement
                 .apply(reached)
                 .moves()

@@ -94,7 +94,8 @@ public final class WorkerPool implements Workers {
         @Override
         public DecodingMemory.Lease leaseDecodingMemory() {
             long sizeBytes = settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8);
-            DecodingMemory.Lease lease = decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(allDecoding, sizeBytes))
+            DecodingMemory.Lease lease = decoding.computeIfAbsent(
+                            bucket, _ -> new DecodingMemory(allDecoding, sizeBytes))
                     .lease();
             leases.add(lease);
             return lease;

@@ -171,7 +171,9 @@ final class DeleteCalls {
                             throw TidewaterException.from(delete.ended.exceptionNow());
                         }
                         return new Reply.Deleted(
-                                cut.rows(), delete.ended.state() == Future.State.SUCCESS ? goneByMillis() : null, delete.cause());
+                                cut.rows(),
+                                delete.ended.state() == Future.State.SUCCESS ? goneByMillis() : null,
+                                delete.cause());
                     });
         });
     }

@@ -65,12 +65,8 @@ public final class ScanApi {
             Executor threads) {
         this.locator = new Locator(client, pinned, lake);
         this.urls = urls;
-        this.node = new TableScan.Resources(
-                lake,
-                generations,
-                threads,
-                new ScanMemory(memory, PATIENCE),
-                new ScanCounts());
+        this.node =
+                new TableScan.Resources(lake, generations, threads, new ScanMemory(memory, PATIENCE), new ScanCounts());
     }
 
     public Endpoint endpoint() {

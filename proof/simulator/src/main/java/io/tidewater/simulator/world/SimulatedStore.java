@@ -196,7 +196,8 @@ public final class SimulatedStore {
         return new View(host);
     }
 
-    private <T> CompletableFuture<T> exchange(StoreRequest request, Scheduler thread, Scheduler bulk, Supplier<T> effect) {
+    private <T> CompletableFuture<T> exchange(
+            StoreRequest request, Scheduler thread, Scheduler bulk, Supplier<T> effect) {
         requests++;
         observers.forEach(observer -> observer.sent(request));
         var exchange = new Exchange<>(request, thread, effect);

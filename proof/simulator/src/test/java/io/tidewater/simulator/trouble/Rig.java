@@ -74,7 +74,8 @@ final class Rig {
         int shardsPerNode = Math.min(4, 1000 / nodes);
         cluster = new Cluster(
                 world,
-                Settings.builder().shards(shardsPerNode * nodes)
+                Settings.builder()
+                        .shards(shardsPerNode * nodes)
                         .shardsPerNode(shardsPerNode)
                         .memoryBytes(20 << 20)
                         .build(),

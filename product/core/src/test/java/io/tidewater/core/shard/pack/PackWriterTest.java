@@ -49,7 +49,8 @@ class PackWriterTest {
     @AutoClose
     private final ThreadScheduler loop = new ThreadScheduler("test", Throwable::printStackTrace);
 
-    private final WorkerPool pool = new WorkerPool(Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run);
+    private final WorkerPool pool =
+            new WorkerPool(Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run);
     private final List<String> encoded = new ArrayList<>();
 
     @Test
