@@ -10,6 +10,7 @@ from typing import Any
 import follow_with_pyiceberg
 import polars as pl
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 import read_with_duckdb
 import read_with_polars
@@ -572,6 +573,27 @@ def test_a_partition_column_is_renamed(tw: Client, spark: SparkSession) -> None:
     assert read_with_pyiceberg.pinned(receipt).scan("x = 1 and y = 1").to_arrow()["x"].to_pylist() == [1, 1]
     assert read_with_spark.pinned(spark, receipt).where("x = 1 and y = 1").count() == 2
     assert read_with_polars.pinned(receipt).filter(x=1, y=1).collect().height == 2
+
+
+def test_a_table_that_has_had_several_layouts(tw: Client, spark: SparkSession) -> None:
+    table = create(tw, pa.schema({"id": pa.int64(), "n": pa.int32()}), tablets=2, partition_by=["n"])
+    layouts: list[list[str]] = [["bucket(2, n)"], [], ["bucket(3, n)", "tag"], ["n", "truncate(8, id)"]]
+    with tw.stream(table, "old") as old:
+        tw.add_column(table, "tag", "string")
+        for step, layout in enumerate(layouts):
+            old.append([{"id": 20 * step + n, "n": n % 5} for n in range(10)]).result()
+            store(tw, table, [{"id": 20 * step + n, "n": n % 5, "tag": "x"} for n in range(10, 20)])
+            assert tw.partition_by(table, layout).partition_by == layout
+    receipt = store(tw, table, [{"id": 80, "n": 0}])
+
+    found = [
+        receipt.to_arrow().filter(pc.field("n") == 0),
+        tw.scan(table, where="n = 0").to_arrow(),
+        read_with_pyiceberg.pinned(receipt).scan("n = 0").to_arrow(),
+        read_with_polars.pinned(receipt).filter(n=0).collect().to_arrow(),
+        read_with_spark.pinned(spark, receipt).where("n = 0").toArrow(),
+    ]
+    assert [sorted(rows["id"].to_pylist()) for rows in found] == 5 * [list(range(0, 81, 5))]
 
 
 def test_names_with_dots(tw: Client, spark: SparkSession, read: Reader) -> None:

@@ -137,6 +137,14 @@ class Client:
         """Drops a column or a field with its values, for good. `dry_run` only gives the table as it would be."""
         return self._run(lambda r: Tables(r).change(table, {"kind": "drop_column", "column": column}, dry_run))
 
+    def partition_by(self, table: str, transforms: Sequence[str]) -> Table:
+        """Partitions new rows by the like of "day(at)", or by nothing. Older files keep their partitions."""
+        return self._lay_out(table, "partition_by", transforms)
+
+    def _lay_out(self, table: str, kind: str, terms: Sequence[str]) -> Table:
+        change = {"kind": kind, "terms": [terms] if isinstance(terms, str) else list(terms)}
+        return self._run(lambda router: Tables(router).change(table, change))
+
     def gain_columns(self, table: str, on: bool = True) -> Table:
         """Lets writers add the columns that their rows bring, or stops that."""
         return self._run(lambda r: Tables(r).change(table, {"kind": "gain_columns", "on": on}))

@@ -200,7 +200,12 @@ public final class Tidewater implements AutoCloseable {
         return changeTable(table, new DefinitionChange.GainColumns(on));
     }
 
-    private TableDefinition changeTable(String table, DefinitionChange change) {
+    /** Partitions new rows by transforms such as {@code day(at)}, or by none. Older files keep their partitions. */
+public TableDefinition partitionBy(String table, List<String> transforms) {
+return changeTable(table, new DefinitionChange.PartitionBy(transforms));
+}
+
+private TableDefinition changeTable(String table, DefinitionChange change) {
         return await(async.tables().change(TableName.parse(table), change)).definition();
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -226,25 +227,25 @@ public final class IcebergLake implements Lake {
                 .forEach(snapshot -> keys.addAll(Summary.of(snapshot).replacedKeys()));
         return history.keysOf(metadata)
                 .thenAccept(keys::addAll)
-                .thenCompose(_ -> addFiles(contents, metadata.parseSpec(), keys));
+                .thenCompose(_ -> addFiles(contents, metadata.parseSpecs(), keys));
     }
 
     @Override
     public CompletableFuture<List<String>> filesOf(BaseTable base) {
         return versions.fetch(base)
                 .thenComposeAsync(
-                        contents -> addFiles(contents, contents.parseMetadata().parseSpec(), new ArrayList<>()),
+                        contents -> addFiles(contents, contents.parseMetadata().parseSpecs(), new ArrayList<>()),
                         maintenance);
     }
 
-    private CompletableFuture<List<String>> addFiles(Contents contents, PartitionSpec spec, List<String> keys) {
+    private CompletableFuture<List<String>> addFiles(Contents contents, TableSpecs known, List<String> keys) {
         contents.manifests().forEach(manifest -> keys.add(store.keyOf(manifest.path())));
         // A few manifests at a time, since a large table's would not all fit in memory.
         CompletableFuture<?> listed = Futures.done();
         for (List<Manifest> some : contents.manifests().stream()
                 .gather(Gatherers.windowFixed(MANIFESTS_AT_ONCE))
                 .toList()) {
-            listed = listed.thenCompose(_ -> manifests.fetchFiles(some, spec))
+            listed = listed.thenCompose(_ -> manifests.fetchFiles(some, known))
                     .thenAcceptAsync(
                             files -> files.forEach(file -> keys.add(store.keyOf(file.location()))), maintenance);
         }
@@ -286,13 +287,13 @@ public final class IcebergLake implements Lake {
             Schema projection,
             @Nullable Filter filter,
             long since) {
-        PartitionSpec spec = specs.of(table);
+        TableSpecs known = specs.of(table);
         return new TableScan(
                 store.through(recent),
                 decoding,
-                spec,
+                known,
                 awaitManifests(base),
-                manifests.describe(spec, extra),
+                manifests.describe(known, extra),
                 projection,
                 filter,
                 since);

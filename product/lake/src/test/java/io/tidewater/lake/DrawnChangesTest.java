@@ -34,7 +34,8 @@ class DrawnChangesTest {
             "id long not null, part int, a string, s struct<x int, y string not null>, items list<struct<p int, q string>>, m map<string, struct<v int>>";
     private static final List<String> NAMES = List.of("a", "b", "x", "p", "v");
     private static final List<String> PLACES = List.of("", "s.", "items.", "m.");
-    private static final List<String> TYPES = List.of("int", "string", "list<int>", "struct<x int>");
+    private static final List<String> TRANSFORMS = List.of("%s", "bucket(2, %s)", "bucket(3, %s)", "truncate(10, %s)");
+private static final List<String> TYPES = List.of("int", "string", "list<int>", "struct<x int>");
 
     private TestTable table = new TestTable(COLUMNS);
     private final List<RowBatch> written = new ArrayList<>();
@@ -131,6 +132,7 @@ class DrawnChangesTest {
             case 3, 4 -> change(new DefinitionChange.RenameColumn(anyPath(random), pick(NAMES, random)));
             case 5 -> change(new DefinitionChange.DropColumn(anyPath(random)));
             case 6 -> table.changeOwner();
+case 12 -> change(new DefinitionChange.PartitionBy(random.ints(random.nextInt(3)).mapToObj(_ -> pick(TRANSFORMS, random).formatted(pick(table.schema().names(), random))).toList()));
             case 7, 8, 9 -> {
                 if (round != null) {
                     table.finish(round);
@@ -158,7 +160,8 @@ class DrawnChangesTest {
         if (!table.base.wantsMaintenance()) {
             assertThat(table.stock().rows().stream().sorted().toList()).isEqualTo(modelFrom(0));
         }
-        for (int column = 0; column < table.schema().size() && !written.isEmpty(); column++) {
+        assertThat(table.stock().table.spec().fields()).hasSameSizeAs(table.definition.partitionBy());
+for (int column = 0; column < table.schema().size() && !written.isEmpty(); column++) {
             Field field = table.schema().field(column);
             if (pick(written, random).project(table.schema()).get(0, column) instanceof Number value) {
                 String where = field.name() + " = " + value;

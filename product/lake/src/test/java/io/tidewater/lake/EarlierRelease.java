@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.Commit;
@@ -24,13 +25,13 @@ final class EarlierRelease {
     static void commitUnderPartition(TestTable table, Merge merge, Object disputed) {
         var store = new LakeStore(table.store);
         var specs = new PartitionSpecs();
-        PartitionSpec spec = specs.of(table.definition);
+        PartitionSpec spec = specs.of(table.definition).current();
         var partition = new PartitionData(spec.partitionType());
         partition.set(0, disputed);
         merge.files()
                 .forEach(file -> table.store.objects.put(unnamed(file.key()), table.store.objects.remove(file.key())));
         var manifests = new Manifests(store);
-        List<ManifestEntry> entries = manifests.describe(spec, merge.files()).withoutStatistics().stream()
+        List<ManifestEntry> entries = manifests.describe(TableSpecs.only(spec), merge.files()).withoutStatistics().stream()
                 .map(file -> DataFiles.builder(spec)
                         .withPath(unnamed(file.location()))
                         .withFileSizeInBytes(file.fileSizeInBytes())

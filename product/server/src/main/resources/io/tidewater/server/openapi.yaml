@@ -608,6 +608,7 @@ components:
             - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
             - {required: [kind], properties: {kind: {const: set_retention}, retention: {$ref: '#/components/schemas/Retention'}}}
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
+            - {required: [kind, terms], properties: {kind: {const: partition_by}, terms: {type: array, items: {type: string}}}}
             - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
     BringColumnsCall:
@@ -1379,6 +1380,7 @@ components:
         clear_retention: {type: boolean}
         allow_replace: {type: boolean}
         gain_columns: {type: boolean}
+        partition_by: {type: array, items: {type: string}}
         type: {type: string}
         to: {type: string}
         dry_run: {type: boolean, description: Only gives the table as it would be. Not for a change with a type.}

@@ -1,5 +1,6 @@
 package io.tidewater.api.table;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidewater.api.error.ErrorCode;
@@ -71,4 +72,15 @@ public sealed interface DefinitionChange {
                     table.rules().withGaining(table.rules().gaining().turned(on)));
         }
     }
+
+/** Rows that are merged from now on go by these transforms. Older files keep their partitions. */
+@JsonTypeName("partition_by")
+record PartitionBy(List<String> terms) implements DefinitionChange {
+@Override
+public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+List<PartitionTerm> parsed = Partitioning.parse(terms, readSchemaId, table.schemas().get(readSchemaId)).terms();
+parsed.forEach(term -> table.requireField(term.fieldId()));
+return table.partitionedBy(parsed);
+}
+}
 }

@@ -37,9 +37,6 @@ import picocli.CommandLine.Parameters;
             "printf 'zip,town\\n00501,Holtsville\\n' > towns.csv && tidewater table create geo.towns --like towns.csv"
         })
 final class CreateCommand extends ClientAction {
-    /** A comma that is not inside a transform's parentheses, as the one in {@code bucket(16, id)} is. */
-    private static final String BETWEEN_TRANSFORMS = "\\s*,\\s*(?![^(]*\\))";
-
     @Parameters(paramLabel = "TABLE", description = "namespace.name")
     private TableName table;
 
@@ -73,9 +70,7 @@ final class CreateCommand extends ClientAction {
 
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
-        List<String> transforms = partitionBy.stream()
-                .flatMap(list -> List.of(list.strip().split(BETWEEN_TRANSFORMS)).stream())
-                .toList();
+        List<String> transforms = LayoutCommand.termsIn(partitionBy);
         Supplier<CompletableFuture<Reply.Table>> create = creation(transforms, session, terminal);
         Tables.Creation outcome = ifNotExists
                 ? session.await(session.tables().unlessItExists(table, create))

@@ -21,7 +21,7 @@ public final class TableCommand implements Group {
                 RenameColumnCommand.class,
                 DropColumnCommand.class,
                 AllowReplaceCommand.class,
-                GainColumnsCommand.class,
+                GainColumnsCommand.class, LayoutCommand.Partition.class,
                 RetentionCommand.class,
                 DropCommand.class,
                 LocationsCommand.class);

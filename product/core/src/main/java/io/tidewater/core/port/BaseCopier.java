@@ -1,5 +1,6 @@
 package io.tidewater.core.port;
 
+import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
@@ -66,6 +67,6 @@ public interface BaseCopier {
             long sequence,
             Optional<Position> position,
             Map<Integer, Long> generations,
-            List<Schema> schemas,
+            List<Schema> schemas, List<Partitioning> partitionings,
             List<File> files) {}
 }

@@ -1,5 +1,6 @@
 package io.tidewater.lake.audit;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -88,7 +89,7 @@ public final class Auditor {
             parent = snapshot;
         }
         readEach(olderKeys, key -> key, _ -> UNKNOWN_BYTES, (_, _) -> {});
-        PartitionSpec spec = metadata.parseSpec();
+        TableSpecs specs = metadata.parseSpecs();
         int problemsBefore = problems.size();
         readEach(
                 List.of(current.manifestList()),
@@ -98,7 +99,7 @@ public final class Auditor {
                         ManifestLists.read(list),
                         manifest -> store.keyOf(manifest.path()),
                         Manifest::length,
-                        (manifest, content) -> checkManifest(manifest, content, spec)));
+                        (manifest, content) -> checkManifest(manifest, content, specs)));
         var found = new Amount(files, rows, bytes);
         if (problems.size() == problemsBefore
                 && !found.equals(Summary.of(current).total())) {
@@ -132,9 +133,9 @@ public final class Auditor {
         }
     }
 
-    private void checkManifest(Manifest manifest, byte[] content, PartitionSpec spec) {
+    private void checkManifest(Manifest manifest, byte[] content, TableSpecs specs) {
         checkSize(manifest.path(), manifest.length(), content);
-        List<DataFile> listed = Manifests.parse(manifest, content, spec).withoutStatistics();
+        List<DataFile> listed = Manifests.parse(manifest, content, specs).withoutStatistics();
         if (listed.size() != manifest.files() || Amount.of(listed).rows() != manifest.rows()) {
             problems.add(manifest.path() + " does not hold the files and rows that its manifest list says");
         }

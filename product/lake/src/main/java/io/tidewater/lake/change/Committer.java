@@ -157,9 +157,9 @@ public final class Committer {
                     + replaced.map(PreparedRemoval::snapshots).orElse(0)
                     + 1;
             long snapshotId = SnapshotIds.ofStepFrom(metadata, sequence, nowMillis);
-            var spec = commits.specs().of(table);
+            var specs = commits.specs().of(table);
             return new StagedManifests(
-                            (files, prefix) -> manifests.writeFresh(spec, files, snapshotId, prefix),
+                            (files, prefix) -> manifests.writeFresh(specs, files, snapshotId, prefix),
                             keyPrefix,
                             sink,
                             listing)
@@ -218,9 +218,9 @@ public final class Committer {
                             if (stale.isEmpty()) {
                                 return onlySchema;
                             }
-                            var spec = commits.specs().of(table);
+                            var specs = commits.specs().of(table);
                             return relister.relist(
-                                            table, spec, contents.parseMetadata(), stale, keyPrefix, nowMillis, sink)
+                                            table, specs, contents.parseMetadata(), stale, keyPrefix, nowMillis, sink)
                                     .thenApply(relisted -> commit -> relisted.finish(commit, table));
                         },
                         commits.executor());

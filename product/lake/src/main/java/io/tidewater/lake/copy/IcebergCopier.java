@@ -1,5 +1,7 @@
 package io.tidewater.lake.copy;
 
+import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.api.table.Partitioning;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -82,6 +84,7 @@ public final class IcebergCopier implements BaseCopier {
                 Metadata.positionIn(metadata.properties()),
                 Summary.of(current).totalGenerations(),
                 metadata.schemas().stream().map(Schema::fromJson).toList(),
+metadata.parseSpecs().chosen().stream().map(spec -> Partitioning.ofSpec(spec.specId(), spec.fields().stream().map(field -> new PartitionTerm(field.sourceId(), field.transform().toString())).toList())).toList(),
                 files.stream().flatMap(List::stream).toList());
     }
 

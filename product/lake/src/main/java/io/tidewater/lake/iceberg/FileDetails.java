@@ -32,7 +32,12 @@ public final class FileDetails {
     /** In place of the version: a file of a partitioned table that has no partition values. */
     private static final int DISPUTED = 2;
 
-    private FileDetails() {}
+    /** In place of the version, and before a spec's id: a file of any partitioning but the table's first. */
+private static final int LATER_SPEC = 3;
+
+private record Place(int specId, AvroFormat.Row partition) {}
+
+private FileDetails() {}
 
     /** How the details of a partition's files start. An empty partition is among the {@link DisputedPartitions}. */
     public static byte[] label(PartitionSpec spec, List<@Nullable Object> partition) {
@@ -40,7 +45,14 @@ public final class FileDetails {
         Encoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
         try {
             var partitionFields = spec.partitionType().fields();
-            out.writeInt(partition.size() == partitionFields.size() ? VERSION : DISPUTED);
+            if (partition.size() != partitionFields.size() || spec.specId() == DisputedPartitions.SPEC_ID) {
+out.writeInt(DISPUTED);
+} else if (spec.specId() == 0) {
+out.writeInt(VERSION);
+} else {
+out.writeInt(LATER_SPEC);
+out.writeInt(spec.specId());
+}
             for (int i = 0; i < partition.size(); i++) {
                 writeValue(out, Conversions.toByteBuffer(partitionFields.get(i).type(), partition.get(i)));
             }
@@ -75,52 +87,40 @@ public final class FileDetails {
         return bytes.toByteArray();
     }
 
-    /** The id of the spec that lists this file, in the table that is partitioned by {@code spec}. */
-    public static int specId(PartitionSpec spec, DataFile file) {
-        return readPartition(DecoderFactory.get().binaryDecoder(file.details(), null), spec, file)
-                                .size()
-                        == spec.fields().size()
-                ? spec.specId()
-                : DisputedPartitions.SPEC_ID;
-    }
+    /** The id of the spec that lists this file. */
+public static int specId(TableSpecs specs, DataFile file) {
+return readPlace(DecoderFactory.get().binaryDecoder(file.details(), null), specs, file).specId;
+}
 
-    /** Empty for a file that is listed among the {@link DisputedPartitions}. */
-    private static AvroFormat.Row readPartition(Decoder in, PartitionSpec spec, DataFile file) {
-        var fields = spec.partitionType().fields();
-        var partition = new AvroFormat.Row(new Object[version(in, file) == DISPUTED ? 0 : fields.size()]);
-        try {
-            for (int i = 0; i < partition.size(); i++) {
-                Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
-                partition.set(i, value instanceof CharSequence text ? text.toString() : value);
-            }
-        } catch (IOException e) {
-            throw damaged(file, e);
-        }
-        return DisputedPartitions.takes(spec, file.key(), partition) ? AvroFormat.row() : partition;
-    }
+private static Place readPlace(Decoder in, TableSpecs specs, DataFile file) {
+try {
+PartitionSpec spec = specs.byId(switch (in.readInt()) {
+case VERSION -> 0;
+case DISPUTED -> DisputedPartitions.SPEC_ID;
+case LATER_SPEC -> in.readInt();
+default -> throw new TidewaterException(ErrorCode.CORRUPT, file.key() + " was merged by a newer version");
+});
+var fields = spec.partitionType().fields();
+var partition = new AvroFormat.Row(new Object[fields.size()]);
+for (int i = 0; i < partition.size(); i++) {
+Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
+partition.set(i, value instanceof CharSequence text ? text.toString() : value);
+}
+return DisputedPartitions.takes(spec, file.key(), partition) ? new Place(DisputedPartitions.SPEC_ID, AvroFormat.row()) : new Place(spec.specId(), partition);
+} catch (IOException e) {
+throw damaged(file, e);
+}
+}
 
-    private static int version(Decoder in, DataFile file) {
-        try {
-            int version = in.readInt();
-            if (version != VERSION && version != DISPUTED) {
-                throw new TidewaterException(ErrorCode.CORRUPT, file.key() + " was merged by a newer version");
-            }
-            return version;
-        } catch (IOException e) {
-            throw damaged(file, e);
-        }
-    }
-
-    private static TidewaterException damaged(DataFile file, IOException cause) {
+private static TidewaterException damaged(DataFile file, IOException cause) {
         return new TidewaterException(ErrorCode.CORRUPT, "the statistics of " + file.key() + " are damaged", cause);
     }
 
     /** The file as a manifest lists it. */
-    public static org.apache.iceberg.DataFile decode(PartitionSpec tableSpec, DataFile file, String location) {
+    public static org.apache.iceberg.DataFile decode(TableSpecs specs, DataFile file, String location) {
         Decoder in = DecoderFactory.get().binaryDecoder(file.details(), null);
-        AvroFormat.Row partition = readPartition(in, tableSpec, file);
-        int specId = partition.size() == tableSpec.fields().size() ? tableSpec.specId() : DisputedPartitions.SPEC_ID;
-        try {
+        Place place = readPlace(in, specs, file);
+try {
             var offsets = new ArrayList<Long>();
             for (int left = in.readInt(); left > 0; left--) {
                 offsets.add(in.readLong());
@@ -137,7 +137,7 @@ public final class FileDetails {
                         readValue(in)));
             }
             return new MergedFile(
-                    specId, location, partition, file.sizeBytes(), offsets, metrics(file.rows(), columns), null);
+                    place.specId, location, place.partition, file.sizeBytes(), offsets, metrics(file.rows(), columns), null);
         } catch (IOException e) {
             throw damaged(file, e);
         }

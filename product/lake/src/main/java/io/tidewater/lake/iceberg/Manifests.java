@@ -42,11 +42,11 @@ public final class Manifests {
     public record Written(Manifest manifest, Upload upload) {}
 
     /** Some manifests, and the bytes of each. */
-    public record Fetched(List<Manifest> manifests, List<byte[]> contents, PartitionSpec spec) {
+    public record Fetched(List<Manifest> manifests, List<byte[]> contents, TableSpecs specs) {
         public Entries files() {
             return () -> Iterators.flatMap(
                     IntStream.range(0, manifests.size()).iterator(),
-                    i -> parse(manifests.get(i), contents.get(i), spec).iterator());
+                    i -> parse(manifests.get(i), contents.get(i), specs).iterator());
         }
 
         /** The snapshot that each entry names, which Iceberg's reader does not give. */
@@ -66,16 +66,16 @@ public final class Manifests {
         this.store = store;
     }
 
-    /** The manifests that add these files in that snapshot: one, and another if some have a disputed partition. */
+    /** The manifests that add these files in that snapshot: one for each partition spec. */
     public List<Written> writeFresh(
-            PartitionSpec spec, List<io.tidewater.api.table.DataFile> files, long snapshotId, String keyPrefix) {
+            TableSpecs specs, List<io.tidewater.api.table.DataFile> files, long snapshotId, String keyPrefix) {
         var written = new ArrayList<Written>();
         files.stream()
-                .collect(Collectors.groupingBy(file -> FileDetails.specId(spec, file)))
+                .collect(Collectors.groupingBy(file -> FileDetails.specId(specs, file)))
                 .forEach((specId, some) -> written.add(write(
-                        DisputedPartitions.specOf(spec, specId),
+                        specs.byId(specId),
                         Iterators.map(
-                                describe(spec, some).iterator(), file -> ManifestEntry.appended(file, snapshotId)),
+                                describe(specs, some).iterator(), file -> ManifestEntry.appended(file, snapshotId)),
                         Manifest.Kind.FRESH,
                         FileSchemas.oldestOf(some.stream().map(io.tidewater.api.table.DataFile::key))
                                 .orElseThrow(),
@@ -101,8 +101,7 @@ public final class Manifests {
         });
         Upload upload = CheckedKeys.name(
                 FileSchemas.named(
-                        keyPrefix
-                                + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
+                        keyPrefix + (spec.specId() > DisputedPartitions.SPEC_ID ? "m" + spec.specId() : "") + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
                                 + spec.schema().schemaId(),
                         fileSchemaId),
                 kind.extension,
@@ -142,27 +141,27 @@ public final class Manifests {
     }
 
     /** Data files that no manifest lists yet, as a manifest would. */
-    public Entries describe(PartitionSpec spec, List<io.tidewater.api.table.DataFile> files) {
+    public Entries describe(TableSpecs specs, List<io.tidewater.api.table.DataFile> files) {
         return () ->
-                Iterators.map(files.iterator(), file -> FileDetails.decode(spec, file, store.locationOf(file.key())));
+                Iterators.map(files.iterator(), file -> FileDetails.decode(specs, file, store.locationOf(file.key())));
     }
 
     /** The live files of all these manifests, in order. */
-    public CompletableFuture<Entries> fetchFiles(List<Manifest> manifests, PartitionSpec spec) {
-        return fetch(manifests, spec).thenApply(Fetched::files);
+    public CompletableFuture<Entries> fetchFiles(List<Manifest> manifests, TableSpecs specs) {
+        return fetch(manifests, specs).thenApply(Fetched::files);
     }
 
-    public CompletableFuture<Fetched> fetch(List<Manifest> manifests, PartitionSpec spec) {
+    public CompletableFuture<Fetched> fetch(List<Manifest> manifests, TableSpecs specs) {
         var keys =
                 manifests.stream().map(manifest -> store.keyOf(manifest.path())).toList();
-        return store.fetchAll(keys).thenApply(contents -> new Fetched(manifests, contents, spec));
+        return store.fetchAll(keys).thenApply(contents -> new Fetched(manifests, contents, specs));
     }
 
     /** The reader is over memory, so it needs no closing. */
-    public static Entries parse(Manifest manifest, byte[] bytes, PartitionSpec spec) {
+    public static Entries parse(Manifest manifest, byte[] bytes, TableSpecs specs) {
         int specId = manifest.partitionSpecId();
-        var specs = Map.of(specId, DisputedPartitions.specOf(spec, specId));
-        return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), specs).iterator();
+        var own = Map.of(specId, specs.byId(specId));
+        return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), own).iterator();
     }
 
     /** The same files with only their locations, sizes, row counts and sequence numbers, without setting up Iceberg's reader. */

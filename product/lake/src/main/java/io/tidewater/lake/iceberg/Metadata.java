@@ -60,7 +60,7 @@ public record Metadata(
 
     private static final int FORMAT_VERSION = 2;
     private static final long NO_SNAPSHOT = -1;
-    private static final int FIRST_PARTITION_FIELD_ID = 1000;
+    static final int FIRST_PARTITION_FIELD_ID = 1000;
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
             .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null))
@@ -73,7 +73,8 @@ public record Metadata(
     public record LogEntry(long timestampMs, long snapshotId) {}
 
     /** Metadata without a location, schemas or snapshots, to be given its schemas by {@link #next}. */
-    public static Metadata blank(String tableId, PartitionSpec spec) {
+    public static Metadata blank(String tableId, TableSpecs specs) {
+PartitionSpec spec = specs.byId(0);
         return new Metadata(
                 FORMAT_VERSION,
                 tableId,
@@ -111,14 +112,21 @@ public record Metadata(
         }
         var log = retained.stream().map(Snapshot::logEntry).toList();
         var specs = new ArrayList<>(partitionSpecs);
-        if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == specs.size())) {
-            specs.add(tree(PartitionSpecParser.toJson(
-                    DisputedPartitions.specOf(PartitionSpec.unpartitioned(), specs.size()))));
-        }
-        return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
-    }
+        if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == DisputedPartitions.SPEC_ID)
+&& specs.stream().noneMatch(spec -> idOf(spec) == DisputedPartitions.SPEC_ID)) {
+specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specIn(PartitionSpec.unpartitioned().schema()))));
+}
+if (table.rules().partitionings().stream().anyMatch(each -> each.specId() > defaultSpecId)) {
+PartitionSpecs.build(table).chosen().stream().filter(spec -> spec.specId() > defaultSpecId).forEach(spec -> specs.add(tree(PartitionSpecParser.toJson(spec))));
+}
+return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
+}
 
-    /**
+private static int idOf(JsonNode spec) {
+return spec.get("spec-id").asInt();
+}
+
+/**
      * Whatever the properties, the result also tells engines to rely only on counts. Spark would otherwise answer
      * {@code min} and {@code max} from bounds, which enclose a file's values but need not be among them.
      */
@@ -164,9 +172,8 @@ public record Metadata(
                 highestColumnId,
                 allSchemas.size() - 1,
                 allSchemas,
-                defaultSpecId,
-                specs,
-                lastPartitionId,
+                specs.stream().mapToInt(Metadata::idOf).filter(id -> id != DisputedPartitions.SPEC_ID).reduce(defaultSpecId, Math::max), specs,
+specs.stream().flatMap(spec -> spec.findValues("field-id").stream()).mapToInt(JsonNode::asInt).reduce(lastPartitionId, Math::max),
                 defaultSortOrderId,
                 sortOrders,
                 properties,
@@ -199,12 +206,13 @@ public record Metadata(
         return snapshots.isEmpty() ? null : snapshots.getLast();
     }
 
-    /** The partitioning, bound to the current schema. */
-    public PartitionSpec parseSpec() {
-        return PartitionSpecParser.fromJson(SchemaParser.fromJson(schemas.getLast()), partitionSpecs.getFirst());
-    }
+    /** The partitionings, bound to the current schema. */
+public TableSpecs parseSpecs() {
+var schema = SchemaParser.fromJson(schemas.getLast());
+return new TableSpecs(partitionSpecs.stream().filter(spec -> idOf(spec) != DisputedPartitions.SPEC_ID).map(spec -> PartitionSpecParser.fromJson(schema, spec)).toList());
+}
 
-    public byte[] toJson() {
+public byte[] toJson() {
         return toJson(this);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -33,7 +34,7 @@ final class Relister {
 
     private final Manifests manifests;
     private final TableDefinition table;
-    private final PartitionSpec spec;
+    private final TableSpecs specs;
     private final String keyPrefix;
     private final Sink sink;
     private final Executor executor;
@@ -43,14 +44,14 @@ final class Relister {
     Relister(
             Manifests manifests,
             TableDefinition table,
-            PartitionSpec spec,
+            TableSpecs specs,
             String keyPrefix,
             Sink sink,
             Executor executor,
             Budget memory) {
         this.manifests = manifests;
         this.table = table;
-        this.spec = spec;
+        this.specs = specs;
         this.keyPrefix = keyPrefix;
         this.sink = sink;
         this.executor = executor;
@@ -78,7 +79,7 @@ final class Relister {
         Budget.Share share = memory.shareOf(this);
         var granted = new CompletableFuture<Void>();
         share.ask(Policy.bytesOf(table, some), () -> granted.complete(null));
-        return granted.thenComposeAsync(_ -> manifests.fetch(some, spec), executor)
+        return granted.thenComposeAsync(_ -> manifests.fetch(some, specs), executor)
                 .thenComposeAsync(this::store, executor)
                 .whenComplete((_, _) -> share.release());
     }
@@ -93,7 +94,7 @@ final class Relister {
         Map<String, Long> addedBy = fetched.snapshotIdsByLocation();
         Function<Boolean, Iterator<ManifestEntry>> entries = disputed -> Iterators.map(
                 fetched.files()
-                        .filter(file -> DisputedPartitions.takes(spec, file.location(), file.partition()) == disputed)
+                        .filter(file -> DisputedPartitions.takes(specs.byId(file.specId()), file.location(), file.partition()) == disputed)
                         .iterator(),
                 file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
         CompletableFuture<Void> others =
@@ -109,7 +110,7 @@ final class Relister {
             return Futures.done();
         }
         Manifests.Written part = manifests.write(
-                DisputedPartitions.specOf(spec, specId),
+                specs.byId(specId),
                 Iterators.limit(entries, Policy.filesPerManifest(table, sources)),
                 sortOf(sources.getFirst()).kind,
                 FileSchemas.oldestOf(sources.stream().map(Manifest::path)).orElseThrow(),

@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -51,7 +52,7 @@ public final class Rewriter {
     }
 
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, PartitionSpec spec, Contents base, String keyPrefix, long nowMillis, Sink sink) {
+            TableDefinition table, TableSpecs specs, Contents base, String keyPrefix, long nowMillis, Sink sink) {
         Metadata metadata = base.parseMetadata();
         if (table.schemaId() < metadata.currentSchemaId()) {
             throw new TidewaterException(
@@ -59,25 +60,25 @@ public final class Rewriter {
         }
         List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests());
         if (!relisted.isEmpty()) {
-            return relist(table, spec, metadata, relisted, keyPrefix, nowMillis, sink)
+            return relist(table, specs, metadata, relisted, keyPrefix, nowMillis, sink)
                     .thenApply(round -> round);
         }
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
-        int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
-        var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix, nowMillis);
-        return manifests.fetch(round.folded, spec).thenComposeAsync(fetched -> round.run(fetched, sink), executor);
+        int specId = folded.isEmpty() ? specs.current().specId() : folded.getFirst().partitionSpecId();
+        var round = new Round(table, specs.byId(specId), metadata, folded, keyPrefix, nowMillis);
+        return manifests.fetch(round.folded, specs).thenComposeAsync(fetched -> round.run(fetched, sink), executor);
     }
 
     /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
     public CompletableFuture<PreparedRewrite> relist(
             TableDefinition table,
-            PartitionSpec spec,
+            TableSpecs specs,
             Metadata metadata,
             List<Manifest> old,
             String keyPrefix,
             long nowMillis,
             Sink sink) {
-        return new Relister(manifests, table, spec, keyPrefix, sink, executor, relisting)
+        return new Relister(manifests, table, specs, keyPrefix, sink, executor, relisting)
                 .relist(old)
                 .thenApply(stored -> new PreparedRewrite(
                         table.schemaId(),
@@ -142,7 +143,7 @@ public final class Rewriter {
                 Entries entries, List<DataFile> files, Compaction.Result compacted, History.Change tidied) {
             List<DataFile> removed = compacted.removed();
             Entries compactedEntries =
-                    manifests.describe(spec, compacted.added().files());
+                    manifests.describe(TableSpecs.only(spec), compacted.added().files());
             List<DataFile> added = compactedEntries.withoutStatistics();
             if (Amount.of(added).rows() != Amount.of(removed).rows()) {
                 throw new IllegalStateException("compacting " + Amount.of(removed) + " gave " + Amount.of(added));

@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
@@ -35,10 +36,10 @@ final class RowFinder {
     private final Executor executor;
 
     /** @param giveWay is waited for before each row group */
-    RowFinder(PartitionSpec spec, Filter filter, Supplier<CompletableFuture<Void>> giveWay, Executor executor) {
+    RowFinder(TableSpecs specs, Filter filter, Supplier<CompletableFuture<Void>> giveWay, Executor executor) {
         this.filter = filter;
         this.columns = new Schema(List.copyOf(filter.fields()));
-        this.pruner = new Pruner(spec, filter, 0);
+        this.pruner = new Pruner(specs, filter, 0);
         this.giveWay = giveWay;
         this.executor = executor;
     }

@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
@@ -80,7 +81,7 @@ public final class Sifter {
     /** It stores its objects as it goes, so memory is bounded whatever its reach. */
     public CompletableFuture<PreparedRemoval> sift(
             TableDefinition table,
-            PartitionSpec spec,
+            TableSpecs specs,
             Contents base,
             Removal removal,
             Reach reach,
@@ -93,7 +94,7 @@ public final class Sifter {
                             removal.requireColumnsOf(table);
                             return new Round(
                                             table,
-                                            spec,
+                                            specs,
                                             base.parseMetadata(),
                                             removal,
                                             reach,
@@ -107,14 +108,14 @@ public final class Sifter {
 
     /** As {@link Lake#countOutside}. */
     public CompletableFuture<Long> countOutside(
-            PartitionSpec spec, List<io.tidewater.api.table.DataFile> unlisted, Filter filter) {
+            TableSpecs specs, List<io.tidewater.api.table.DataFile> unlisted, Filter filter) {
         return Futures.done()
                 .thenComposeAsync(
                         _ -> {
-                            var finder = new RowFinder(spec, filter, Futures::done, executor);
+                            var finder = new RowFinder(specs, filter, Futures::done, executor);
                             return LakeStore.inTurns(
                                     manifests
-                                            .describe(spec, unlisted)
+                                            .describe(specs, unlisted)
                                             .filter(file -> finder.shareOf(file) != RowFinder.Share.ALL)
                                             .withoutStatistics(),
                                     file -> OpenFile.withFooter(store, file)
@@ -127,7 +128,7 @@ public final class Sifter {
 
     private final class Round {
         private final TableDefinition table;
-        private final PartitionSpec spec;
+        private final TableSpecs specs;
         private final Metadata metadata;
         private final Removal removal;
         private final Reach reach;
@@ -149,7 +150,7 @@ public final class Sifter {
 
         Round(
                 TableDefinition table,
-                PartitionSpec spec,
+                TableSpecs specs,
                 Metadata metadata,
                 Removal removal,
                 Reach reach,
@@ -157,7 +158,7 @@ public final class Sifter {
                 long nowMillis,
                 Sink sink) {
             this.table = table;
-            this.spec = spec;
+            this.specs = specs;
             this.metadata = metadata;
             this.removal = removal;
             this.reach = reach;
@@ -168,7 +169,7 @@ public final class Sifter {
         }
 
         CompletableFuture<PreparedRemoval> run(List<Manifest> all) {
-            var finder = new RowFinder(spec, removal.rows(), Futures::done, executor);
+            var finder = new RowFinder(specs, removal.rows(), Futures::done, executor);
             List<Manifest> suspects = all.stream()
                     .filter(manifest -> manifest.files() > 0
                             && !removal.findings().spared().contains(manifest.path())
@@ -232,7 +233,7 @@ public final class Sifter {
         }
 
         private CompletableFuture<Batch> open(List<Manifest> some) {
-            return sink.giveWay().thenCompose(_ -> manifests.fetch(some, spec)).thenApplyAsync(Batch::new, executor);
+            return sink.giveWay().thenCompose(_ -> manifests.fetch(some, specs)).thenApplyAsync(Batch::new, executor);
         }
 
         private final class Batch {
@@ -245,7 +246,7 @@ public final class Sifter {
             Batch(Manifests.Fetched fetched) {
                 this.fetched = fetched;
                 this.sort = Sort.of(fetched.manifests().getFirst());
-                this.ownSpec = DisputedPartitions.specOf(spec, sort.specId);
+                this.ownSpec = specs.byId(sort.specId);
                 this.stem = keyPrefix + "r" + batches++;
                 this.splitting = new Splitting(store, table, ownSpec, removal, stem, sink, executor);
             }
@@ -289,7 +290,7 @@ public final class Sifter {
 
             /** Lists the files that stay in one manifest, and those that were split or are about to go in another. */
             CompletableFuture<Void> list(List<io.tidewater.api.table.DataFile> made) {
-                Entries all = fetched.files().followedBy(manifests.describe(ownSpec, made));
+                Entries all = fetched.files().followedBy(manifests.describe(specs, made));
                 List<DataFile> inputs =
                         fetched.files().filter(splitting::wasSplit).withoutStatistics();
                 if (Amount.ofEncoded(made).rows() != Amount.of(inputs).rows()) {

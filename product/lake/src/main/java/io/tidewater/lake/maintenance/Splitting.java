@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
@@ -51,8 +52,8 @@ final class Splitting {
             Executor executor) {
         this.store = store;
         this.removal = removal;
-        this.finder = new RowFinder(spec, removal.rows(), sink::giveWay, executor);
-        this.pressing = new RowFinder(spec, removal.pressing(), sink::giveWay, executor);
+        this.finder = new RowFinder(TableSpecs.only(spec), removal.rows(), sink::giveWay, executor);
+        this.pressing = new RowFinder(TableSpecs.only(spec), removal.pressing(), sink::giveWay, executor);
         this.sink = sink;
         this.executor = executor;
         Function<String, Side> side = stem -> {

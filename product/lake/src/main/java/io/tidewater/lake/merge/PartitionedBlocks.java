@@ -92,7 +92,7 @@ public final class PartitionedBlocks implements BlockCodec {
 
     /** For rows that have only some of that schema's columns. */
     Partitioner partitionerOf(TableDefinition table, int schemaId, Schema rows) {
-        return new Partitioner(rows, specs.of(table, schemaId));
+        return new Partitioner(rows, specs.forRows(table, schemaId));
     }
 
     /** The schema of blocks and files, which differs from the table's only inside nested columns and in its {@link StoredNames}. */

@@ -1,5 +1,6 @@
 package io.tidewater.lake.scan;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -18,13 +19,13 @@ final class Excerpts {
     /** Unwanted bytes that cost less than a second request. */
     private static final int GAP_BYTES = 64 << 10;
 
-    private final PartitionSpec spec;
+    private final TableSpecs specs;
     private final Schema projection;
     private final long rowBytes;
     private final Pruner pruner;
 
-    Excerpts(PartitionSpec spec, Schema projection, Pruner pruner) {
-        this.spec = spec;
+    Excerpts(TableSpecs specs, Schema projection, Pruner pruner) {
+        this.specs = specs;
         this.projection = projection;
         this.rowBytes = Projections.rowBytes(projection.fields());
         this.pruner = pruner;
@@ -40,7 +41,7 @@ final class Excerpts {
                 * Math.max(0, rowBytes - Projections.rowBytes(group.schema().fields()));
         if (group.decodedBytes() + addedBytes > HEAVIEST_BYTES
                 || !pruner.allMatch(group)
-                || !group.fileHasOnly(id -> spec.schema().findField(id) != null)) {
+                || !group.fileHasOnly(id -> specs.schema().findField(id) != null)) {
             return null;
         }
         Excerpt excerpt = group.excerpt(projection);

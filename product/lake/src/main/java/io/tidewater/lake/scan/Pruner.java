@@ -1,5 +1,8 @@
 package io.tidewater.lake.scan;
 
+import io.tidewater.lake.iceberg.TableSpecs;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -24,29 +27,36 @@ import org.jspecify.annotations.Nullable;
 public final class Pruner {
     private final long since;
     private final boolean filtered;
-    private final ManifestEvaluator manifests;
-    private final Evaluator partitions;
+    private final TableSpecs specs;
+private final Expression rows;
+private final Map<Integer, Tests> bySpec = new HashMap<>();
     private final InclusiveMetricsEvaluator statistics;
     private final InclusiveMetricsEvaluator failing;
 
-    public Pruner(PartitionSpec spec, @Nullable Filter filter, long since) {
+    private record Tests(ManifestEvaluator manifests, Evaluator partitions) {}
+
+public Pruner(TableSpecs specs, @Nullable Filter filter, long since) {
         this.since = since;
         filtered = filter != null;
-        Expression rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
-        // Truncating the lowest integers wraps round to the highest. Column bounds prune such tables just as well.
-        boolean mayWrap = spec.fields().stream()
-                .anyMatch(field -> field.transform().toString().startsWith("truncate"));
-        Expression partition =
-                mayWrap ? Expressions.alwaysTrue() : Projections.inclusive(spec).project(rows);
-        manifests = ManifestEvaluator.forPartitionFilter(partition, spec, true);
-        partitions = new Evaluator(spec.partitionType(), partition);
-        statistics = new InclusiveMetricsEvaluator(spec.schema(), rows);
+        this.specs = specs;
+rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
+        statistics = new InclusiveMetricsEvaluator(specs.schema(), rows);
         failing = new InclusiveMetricsEvaluator(
-                spec.schema(),
+                specs.schema(),
                 filter == null ? Expressions.alwaysFalse() : FilterExpressions.impliedBy(failing(filter)));
     }
 
-    /** Holds for every row that does not pass: the filter is false for it, or unknown, which takes a null. */
+    private Tests testsOf(int specId) {
+return bySpec.computeIfAbsent(specId, _ -> {
+PartitionSpec spec = specs.byId(specId);
+// Truncating the lowest integers wraps round to the highest. Column bounds prune such tables just as well.
+boolean mayWrap = spec.fields().stream().anyMatch(field -> field.transform().toString().startsWith("truncate"));
+Expression partition = mayWrap ? Expressions.alwaysTrue() : Projections.inclusive(spec).project(rows);
+return new Tests(ManifestEvaluator.forPartitionFilter(partition, spec, true), new Evaluator(spec.partitionType(), partition));
+});
+}
+
+/** Holds for every row that does not pass: the filter is false for it, or unknown, which takes a null. */
     private static Filter failing(Filter filter) {
         var reasons = new ArrayList<Filter>(List.of(new Filter.Not(filter)));
         filter.fields().forEach(field -> reasons.add(new Filter.IsNull(field)));
@@ -55,12 +65,12 @@ public final class Pruner {
 
     public boolean mayMatch(Manifest manifest) {
         return manifest.sequenceNumber() > since
-                && (manifest.partitionSpecId() == DisputedPartitions.SPEC_ID || manifests.eval(manifest));
+                && (!filtered || testsOf(manifest.partitionSpecId()).manifests.eval(manifest));
     }
 
     public boolean mayMatch(DataFile file) {
         return (since == 0 || FileStamps.of(file).newest() > since)
-                && (file.specId() == DisputedPartitions.SPEC_ID || partitions.eval(file.partition()))
+                && (!filtered || testsOf(file.specId()).partitions.eval(file.partition()))
                 && statistics.eval(file);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.lake.scan;
 
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
@@ -48,7 +49,7 @@ public final class TableScan {
 
     private final LakeStore store;
     private final Executor decoding;
-    private final PartitionSpec spec;
+    private final TableSpecs specs;
     private final List<Manifest> manifests;
     private final Entries extra;
     private final Schema projection;
@@ -94,7 +95,7 @@ public final class TableScan {
     public TableScan(
             LakeStore store,
             Executor decoding,
-            PartitionSpec spec,
+            TableSpecs specs,
             List<Manifest> manifests,
             Entries extra,
             Schema projection,
@@ -102,7 +103,7 @@ public final class TableScan {
             long since) {
         this.store = store;
         this.decoding = decoding;
-        this.spec = spec;
+        this.specs = specs;
         this.manifests = manifests;
         this.extra = extra;
         this.projection = projection;
@@ -114,8 +115,8 @@ public final class TableScan {
         }
         this.needed = new Schema(List.copyOf(fields));
         this.neededRowBytes = Projections.rowBytes(needed.fields());
-        this.pruner = new Pruner(spec, filter, since);
-        this.excerpts = new Excerpts(spec, projection, pruner);
+        this.pruner = new Pruner(specs, filter, since);
+        this.excerpts = new Excerpts(specs, projection, pruner);
     }
 
     /** The position after the last row. It reads nothing. */
@@ -219,7 +220,7 @@ public final class TableScan {
                             bytes -> wantedFiles(
                                     filter == null
                                             ? Manifests.parseLocations(manifest.part, bytes)
-                                            : Manifests.parse(manifest.part, bytes, spec),
+                                            : Manifests.parse(manifest.part, bytes, specs),
                                     manifest.start),
                             decoding);
         }

@@ -1,5 +1,6 @@
 package io.tidewater.repair.restore;
 
+import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
@@ -163,7 +164,9 @@ final class TableMove implements BaseCopier.Target {
         List<Schema> schemas = version.map(BaseCopier.Outline::schemas).orElse(List.of());
         for (Schema later :
                 schemas.subList(Math.min(schemas.size(), table.schemas().size()), schemas.size())) {
-            table = table.withSchema(later);
+            int id = table.schemaId() + 1;
+Optional<Partitioning> begun = version.orElseThrow().partitionings().stream().filter(each -> each.schemaId() == id).findAny();
+table = begun.isPresent() ? table.partitionedBy(begun.get().terms()) : table.withSchema(later);
         }
         Map<Integer, Long> held = version.map(BaseCopier.Outline::generations).orElse(Map.of());
         BaseTable base = version.map(BaseCopier.Outline::base)

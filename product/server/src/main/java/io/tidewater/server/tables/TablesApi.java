@@ -54,7 +54,7 @@ public final class TablesApi {
             Retention.@Nullable ByName setRetention,
             boolean clearRetention,
             @Nullable Boolean allowReplace,
-            @Nullable Boolean gainColumns,
+            @Nullable Boolean gainColumns, @Nullable List<String> partitionBy,
             @Nullable String type,
             @Nullable String to,
             boolean dryRun) {
@@ -77,7 +77,10 @@ public final class TablesApi {
                 changes.add(new DefinitionChange.AllowReplace(allowReplace));
             }
 
-            if (gainColumns != null) {
+            if (partitionBy != null) {
+changes.add(new DefinitionChange.PartitionBy(partitionBy));
+}
+if (gainColumns != null) {
                 changes.add(new DefinitionChange.GainColumns(gainColumns));
             }
             return changes;

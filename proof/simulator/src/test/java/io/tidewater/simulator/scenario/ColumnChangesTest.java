@@ -118,6 +118,24 @@ class ColumnChangesTest {
     }
 
     @Test
+void aPartitioningReachesEveryTabletAndFollowsARename() {
+story.write(3);
+var stuck = story.hold(story.logging(LogRecord.Installed.class));
+var changed = story.client.change(ORDERS, new DefinitionChange.PartitionBy(List.of("bucket(4, width)")));
+story.untilHit(stuck);
+stuck.lift();
+story.restartOwner();
+story.await(changed);
+change(new DefinitionChange.RenameColumn("width", "w"));
+story.pass(5);
+story.restartOwner();
+
+assertThat(story.rows()).isEqualTo(3);
+assertThat(story.tablet(1).definition()).isEqualTo(story.tablet(0).definition());
+assertThat(story.tablet(1).definition().partitionBy()).containsExactly("bucket(4, w)");
+}
+
+@Test
     void aPauseEndsByItself() {
         change(new DefinitionChange.GainColumns(true));
         List.of("x", "y").forEach(name -> story.await(bring(name)));
