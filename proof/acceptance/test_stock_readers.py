@@ -584,6 +584,13 @@ def test_a_table_that_has_had_several_layouts(tw: Client, spark: SparkSession) -
             old.append([{"id": 20 * step + n, "n": n % 5} for n in range(10)]).result()
             store(tw, table, [{"id": 20 * step + n, "n": n % 5, "tag": "x"} for n in range(10, 20)])
             assert tw.partition_by(table, layout).partition_by == layout
+    assert tw.sort_by(table, ["n", "id desc"]).sort_by == ["n", "id desc"]
+
+    def is_sorted() -> bool:
+        tasks = read_with_pyiceberg.pinned(tw.checkpoint(table)).scan().plan_files()
+        return all("-o" in task.file.file_path.rpartition("/")[2] for task in tasks)
+
+    wait_until(is_sorted, "every file to be sorted")
     receipt = store(tw, table, [{"id": 80, "n": 0}])
 
     found = [

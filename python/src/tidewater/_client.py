@@ -141,6 +141,10 @@ class Client:
         """Partitions new rows by the like of "day(at)", or by nothing. Older files keep their partitions."""
         return self._lay_out(table, "partition_by", transforms)
 
+    def sort_by(self, table: str, columns: Sequence[str]) -> Table:
+        """Has maintenance sort every file by the like of "origin" and "at desc", or by nothing."""
+        return self._lay_out(table, "sort_by", columns)
+
     def _lay_out(self, table: str, kind: str, terms: Sequence[str]) -> Table:
         change = {"kind": kind, "terms": [terms] if isinstance(terms, str) else list(terms)}
         return self._run(lambda router: Tables(router).change(table, change))

@@ -2,7 +2,7 @@
 
 import uuid
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Self
 
@@ -50,6 +50,7 @@ class Table:
     partition_by: list[str]
     gains_columns: bool = False
     retention: Retention | None = None
+    sort_by: list[str] = field(default_factory=list)
 
     @classmethod
     def from_definition(cls, table: Message) -> Self:
@@ -65,10 +66,17 @@ class Table:
             table["partition_by"],
             gains_columns=rules.get("gaining", {}).get("on", False),
             retention=Retention.of_table(table),
+            sort_by=[_text_of(key, schemas) for key in rules.get("sorting", {}).get("keys", [])],
         )
 
     def call(self, op: str, tablet: int) -> Message:
         return {"op": op, "table": self.name, "table_id": self.id, "tablet": tablet}
+
+
+def _text_of(key: Message, schemas: list[Message]) -> str:
+    """A writer may be given only the schemas that it knows, which can lack the column."""
+    name = next((column["name"] for column in schemas[-1]["fields"] if column["id"] == key["field_id"]), "")
+    return f"{name} desc" if key["descending"] else name
 
 
 @dataclass(frozen=True)

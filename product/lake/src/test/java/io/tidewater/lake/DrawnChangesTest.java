@@ -125,13 +125,14 @@ private static final List<String> TYPES = List.of("int", "string", "list<int>", 
 
     private void act(Random random) {
         String path = pick(PLACES, random) + pick(NAMES, random);
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(18)) {
             case 0, 1 ->
                 unlessRefused(() -> table.alter(table.schema().addColumn(path, Type.parse(pick(TYPES, random)))));
             case 2 -> unlessRefused(() -> table.alter(table.schema().widen(anyPath(random), Type.LONG)));
             case 3, 4 -> change(new DefinitionChange.RenameColumn(anyPath(random), pick(NAMES, random)));
             case 5 -> change(new DefinitionChange.DropColumn(anyPath(random)));
             case 6 -> table.changeOwner();
+case 13 -> change(new DefinitionChange.SortBy(random.ints(random.nextInt(3)).mapToObj(n -> pick(table.schema().names(), random) + (n < 0 ? " desc" : "")).toList()));
 case 12 -> change(new DefinitionChange.PartitionBy(random.ints(random.nextInt(3)).mapToObj(_ -> pick(TRANSFORMS, random).formatted(pick(table.schema().names(), random))).toList()));
             case 7, 8, 9 -> {
                 if (round != null) {

@@ -608,7 +608,7 @@ components:
             - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
             - {required: [kind], properties: {kind: {const: set_retention}, retention: {$ref: '#/components/schemas/Retention'}}}
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
-            - {required: [kind, terms], properties: {kind: {const: partition_by}, terms: {type: array, items: {type: string}}}}
+            - {required: [kind, terms], properties: {kind: {enum: [partition_by, sort_by]}, terms: {type: array, items: {type: string}}}}
             - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
     BringColumnsCall:
@@ -1173,6 +1173,7 @@ components:
             revision: {type: integer, format: int32, description: How often the rules have changed.}
             writers_may_replace: {type: boolean}
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
+            sorting: {type: object, description: 'Its keys are the sort order, each with a field_id and descending.'}
             gaining: {type: object, properties: {'on': {type: boolean}}, description: Whether it gains the columns that writers bring.}
             retention: {type: object, required: [field_id, keep_millis], properties: {field_id: {type: integer}, keep_millis: {type: integer, format: int64}}}
     BaseTable:
@@ -1380,6 +1381,7 @@ components:
         clear_retention: {type: boolean}
         allow_replace: {type: boolean}
         gain_columns: {type: boolean}
+        sort_by: {type: array, items: {type: string}}
         partition_by: {type: array, items: {type: string}}
         type: {type: string}
         to: {type: string}

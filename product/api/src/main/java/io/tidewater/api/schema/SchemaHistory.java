@@ -31,14 +31,15 @@ public record SchemaHistory(List<Schema> schemas) {
         }
     }
 
-    /** The next schema as it is stored. Its author numbered new fields after the current ones, not after dropped ones. */
+    /** The next schema as it is stored. Its author may have numbered new fields after the current ones, not after dropped ones. */
     public Schema withUnusedIds(Schema next) {
         int current = current().highestId();
-        int ever = highestId();
-        return ever == current ? next : new Schema(shifted(next.fields(), current, ever - current)).validate();
-    }
+        int firstUnused = highestId() + 1;
+int lowestNew = next.allFields().mapToInt(Field::id).filter(id -> id > current).min().orElse(firstUnused);
+return lowestNew >= firstUnused ? next : new Schema(shifted(next.fields(), current, firstUnused - lowestNew)).validate();
+}
 
-    /** The next schema, unless the field has had that name since {@code readSchemaId}, as after a repeat. */
+/** The next schema, unless the field has had that name since {@code readSchemaId}, as after a repeat. */
     public Optional<Schema> afterRename(int readSchemaId, String path, String name) {
         Field field = schemas.get(readSchemaId).fieldAt(path);
         boolean done = schemas.stream()

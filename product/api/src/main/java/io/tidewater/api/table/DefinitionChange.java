@@ -83,4 +83,16 @@ parsed.forEach(term -> table.requireField(term.fieldId()));
 return table.partitionedBy(parsed);
 }
 }
+
+/** Maintenance sorts every file by these columns, each of which may be followed by {@code desc}. */
+@JsonTypeName("sort_by")
+record SortBy(List<String> terms) implements DefinitionChange {
+@Override
+public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+List<Sorting.Key> keys = Sorting.parse(terms, table.schemas().get(readSchemaId));
+keys.forEach(key -> table.requireField(key.fieldId()));
+TableRules rules = table.rules();
+return keys.equals(rules.sorting().keys()) ? table : table.revised(rules.withSorting(keys.isEmpty() ? Sorting.NONE : Sorting.atRevision(rules.revision() + 1, keys)));
+}
+}
 }

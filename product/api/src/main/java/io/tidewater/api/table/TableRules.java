@@ -18,8 +18,8 @@ public record TableRules(
         List<Partitioning> partitionings,
         boolean writersMayReplace,
         Gaining gaining,
-        @Nullable Retention retention) {
-    public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER, null);
+        @Nullable Retention retention, Sorting sorting) {
+    public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER, null, Sorting.NONE);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
@@ -32,7 +32,7 @@ public record TableRules(
                 List.of(),
                 writersMayReplace,
                 Gaining.NEVER.turned(gaining.on()),
-                retention == null ? null : retention.checkedAgainst(schema));
+                retention == null ? null : retention.checkedAgainst(schema), sorting.forNewTable(schema));
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
@@ -40,26 +40,33 @@ public record TableRules(
         if (retention != null && retention.fieldId() == fieldId) {
             return Optional.of("the table's retention goes by it");
         }
+if (sorting.keys().stream().anyMatch(key -> key.fieldId() == fieldId)) {
+return Optional.of("the table is sorted by it, so change its sort order first");
+}
         return Optional.empty();
     }
 
     public TableRules withRetention(@Nullable Retention other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gaining, other);
+        return new TableRules(revision, partitionings, writersMayReplace, gaining, other, sorting);
     }
 
     TableRules withRevision(int other) {
-        return new TableRules(other, partitionings, writersMayReplace, gaining, retention);
+        return new TableRules(other, partitionings, writersMayReplace, gaining, retention, sorting);
     }
 
     TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others, writersMayReplace, gaining, retention);
+        return new TableRules(revision, others, writersMayReplace, gaining, retention, sorting);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
-        return new TableRules(revision, partitionings, allowed, gaining, retention);
+        return new TableRules(revision, partitionings, allowed, gaining, retention, sorting);
     }
 
     public TableRules withGaining(Gaining other) {
-        return new TableRules(revision, partitionings, writersMayReplace, other, retention);
+        return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting);
     }
+
+TableRules withSorting(Sorting other) {
+return new TableRules(revision, partitionings, writersMayReplace, gaining, retention, other);
+}
 }

@@ -18,7 +18,7 @@ record Description(
         TableName table,
         String tableId,
         int tablets,
-        List<String> partitionBy,
+        List<String> partitionBy, List<String> sortBy,
         boolean gainsColumns,
         Retention.@Nullable ByName retention,
         int schemaId,
@@ -39,7 +39,7 @@ record Description(
                 table.name(),
                 table.id(),
                 table.tablets(),
-                table.partitionBy(),
+                table.partitionBy(), table.rules().sorting().textIn(table.schema()),
                 table.rules().gaining().on(),
                 table.rules().retention() == null
                         ? null
@@ -67,6 +67,7 @@ record Description(
                 .row("id", tableId)
                 .row("tablets", tablets)
                 .row("partitioned by", partitionBy.isEmpty() ? "-" : String.join(", ", partitionBy))
+                .row("sorted by", sortBy.isEmpty() ? "-" : String.join(", ", sortBy))
                 .row("gains columns", gainsColumns ? "yes" : "no")
                 .row("retention", RetentionFlags.textOf(retention))
                 .row("snapshot", snapshotId == null ? "-" : snapshotId)

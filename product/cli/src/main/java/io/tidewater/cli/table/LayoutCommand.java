@@ -51,4 +51,15 @@ DefinitionChange changeTo(List<String> terms) {
 return new DefinitionChange.PartitionBy(terms);
 }
 }
+
+@Command(
+name = "sort-by",
+header = "Have maintenance sort every file, so that a query for a few values reads little.",
+footer = "tidewater table sort-by web.visits 'id, at desc'")
+static final class Sort extends LayoutCommand {
+@Override
+DefinitionChange changeTo(List<String> terms) {
+return new DefinitionChange.SortBy(terms);
+}
+}
 }

@@ -21,7 +21,7 @@ public final class TableCommand implements Group {
                 RenameColumnCommand.class,
                 DropColumnCommand.class,
                 AllowReplaceCommand.class,
-                GainColumnsCommand.class, LayoutCommand.Partition.class,
+                GainColumnsCommand.class, LayoutCommand.Partition.class, LayoutCommand.Sort.class,
                 RetentionCommand.class,
                 DropCommand.class,
                 LocationsCommand.class);

@@ -77,7 +77,8 @@ public final class Committer {
                         .thenCompose(build -> commits.after(parent, table, keyPrefix, nowMillis, build));
             case TableChange.Alter alter -> {
                 TableDefinition altered = alter.to();
-                yield alterTo(altered, parent, keyPrefix, nowMillis, sink)
+                boolean resorts = altered.rules().sorting().id() > table.rules().sorting().id();
+yield alterTo(altered, parent, resorts, keyPrefix, nowMillis, sink)
                         .thenCompose(build -> commits.after(parent, altered, keyPrefix, nowMillis, build));
             }
             case TableChange.Replace(var rewrite) ->
@@ -191,7 +192,7 @@ public final class Committer {
 
     /** Lists again the files whose manifests the new schema makes stale, and gives what then finishes the commit. */
     private CompletableFuture<Function<Commit, Version>> alterTo(
-            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
+            TableDefinition table, BaseTable parent, boolean resorts, String keyPrefix, long nowMillis, Sink sink) {
         CompletableFuture<Function<Commit, Version>> onlySchema = CompletableFuture.completedFuture(commit -> {
             // A new column may have taken the name of a partition field, which is better refused now than at a merge.
             commits.specs().of(table);
@@ -205,9 +206,7 @@ public final class Committer {
                         commit.parentSummary()
                                 .afterRewrite(Summary.Amount.of(List.of()), Summary.Amount.of(List.of()), List.of()));
             }
-            return commit.finish(parent.wantsMaintenance());
-        });
-        if (parent.manifestListKey() == null) {
+            return commit.finish(parent.wantsMaintenance() || (resorts && current != null)); }); if (parent.manifestListKey() == null) {
             return onlySchema;
         }
         return commits.cache()

@@ -1,5 +1,6 @@
 package io.tidewater.lake.iceberg;
 
+import io.tidewater.lake.object.SortMarks;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.api.rows.Iterators;
@@ -99,13 +100,15 @@ public final class Manifests {
             entries.add(entry.withoutStatistics());
             return entry;
         });
-        Upload upload = CheckedKeys.name(
+        byte[] bytes = formats.get(spec).write(noted);
+int[] orders = entries.stream().filter(entry -> entry.status() != Status.DELETED).mapToInt(entry -> SortMarks.in(entry.file().location())).distinct().toArray();
+Upload upload = CheckedKeys.name(
                 FileSchemas.named(
-                        keyPrefix + (spec.specId() > DisputedPartitions.SPEC_ID ? "m" + spec.specId() : "") + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
+                        keyPrefix + (orders.length == 1 && orders[0] != 0 ? SortMarks.of(orders[0]) + "-" : "") + (spec.specId() > DisputedPartitions.SPEC_ID ? "m" + spec.specId() : "") + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
                                 + spec.schema().schemaId(),
                         fileSchemaId),
                 kind.extension,
-                formats.get(spec).write(noted));
+                bytes);
         LongSummaryStatistics added = rowCounts(entries, Status.ADDED);
         LongSummaryStatistics existing = rowCounts(entries, Status.EXISTING);
         LongSummaryStatistics deleted = rowCounts(entries, Status.DELETED);

@@ -2,6 +2,7 @@ package io.tidewater.lake.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.api.table.Sorting;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -119,7 +120,14 @@ specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specIn(PartitionSpe
 if (table.rules().partitionings().stream().anyMatch(each -> each.specId() > defaultSpecId)) {
 PartitionSpecs.build(table).chosen().stream().filter(spec -> spec.specId() > defaultSpecId).forEach(spec -> specs.add(tree(PartitionSpecParser.toJson(spec))));
 }
-return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
+return with(allSchemas, specs, ordersOf(table.rules().sorting()), highestColumnId, retained, log, timestampMs);
+}
+
+/** No file's entry names an order, so earlier ones need not be listed, and their columns can be dropped. */
+private static List<SortOrder> ordersOf(Sorting sorting) {
+var unsorted = new SortOrder(0, List.of());
+return sorting.id() == 0 ? List.of(unsorted) : List.of(unsorted, new SortOrder(sorting.id(), sorting.keys().stream().<JsonNode>map(key -> JSON.createObjectNode()
+.put("transform", "identity").put("source-id", key.fieldId()).put("direction", key.descending() ? "desc" : "asc").put("null-order", key.descending() ? "nulls-last" : "nulls-first")).toList()));
 }
 
 private static int idOf(JsonNode spec) {
@@ -157,8 +165,7 @@ return spec.get("spec-id").asInt();
 
     private Metadata with(
             List<JsonNode> allSchemas,
-            List<JsonNode> specs,
-            int highestColumnId,
+            List<JsonNode> specs, List<SortOrder> orders, int highestColumnId,
             List<Snapshot> retained,
             List<LogEntry> log,
             long timestampMs) {
@@ -173,9 +180,7 @@ return spec.get("spec-id").asInt();
                 allSchemas.size() - 1,
                 allSchemas,
                 specs.stream().mapToInt(Metadata::idOf).filter(id -> id != DisputedPartitions.SPEC_ID).reduce(defaultSpecId, Math::max), specs,
-specs.stream().flatMap(spec -> spec.findValues("field-id").stream()).mapToInt(JsonNode::asInt).reduce(lastPartitionId, Math::max),
-                defaultSortOrderId,
-                sortOrders,
+specs.stream().flatMap(spec -> spec.findValues("field-id").stream()).mapToInt(JsonNode::asInt).reduce(lastPartitionId, Math::max), orders.getLast().orderId(), orders,
                 properties,
                 current == null ? NO_SNAPSHOT : current.snapshotId(),
                 current == null ? Map.of() : Map.of("main", new Ref(current.snapshotId(), "branch")),
@@ -189,7 +194,7 @@ specs.stream().flatMap(spec -> spec.findValues("field-id").stream()).mapToInt(Js
         List<JsonNode> listed = IntStream.range(0, schemas.size())
                 .mapToObj(id -> tree(SchemaParser.toJson(IcebergSchemas.convert(id, Schema.fromJson(schemas.get(id))))))
                 .toList();
-        return with(listed, partitionSpecs, lastColumnId, snapshots, snapshotLog, lastUpdatedMs);
+        return with(listed, partitionSpecs, sortOrders, lastColumnId, snapshots, snapshotLog, lastUpdatedMs);
     }
 
     public Metadata at(Position position) {

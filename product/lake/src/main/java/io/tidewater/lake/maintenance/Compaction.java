@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.object.SortMarks;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -53,7 +54,7 @@ final class Compaction {
         this.plan = Policy.plan(files);
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
-                .filter(file -> FileSchemas.idIn(file.location()) < needed || Policy.isSwollen(file))
+                .filter(file -> FileSchemas.idIn(file.location()) < needed || Policy.isSwollen(file) || SortMarks.lacksOrderOf(table, file.location()))
                 .toList();
         this.renewed = Policy.filesToRenew(outdated, plan);
     }

@@ -1,5 +1,10 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.lake.merge.RowSorter;
+import io.tidewater.lake.object.SortMarks;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -23,7 +28,7 @@ import java.util.function.Supplier;
 
 /**
  * The one way by which rows go from some data files of a partition into others: many small files to join them, or one to
- * give it the current schema. It reads a row group at a time and stores what it has made as it goes, so memory is bounded
+ * give it the current schema or order. It reads a row group at a time and stores what it has made as it goes, so memory is bounded
  * however large the files are and however much added columns swell them. Each row keeps its stamp (rule R13). One call
  * must end before the next begins.
  */
@@ -70,14 +75,19 @@ final class FileRewriter {
     private CompletableFuture<Void> rewrite(List<OpenFile> files, Stamps stamps, ChosenRows chosen) {
         FileSchemas.Shape shape = shapeOf(files);
         DataFileEncoder.Output output =
-                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps);
-        Schema filled = shape.filled();
+                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps, table.rules().sorting().id());
+Schema filled = shape.filled();
+boolean inOrder = table.rules().sorting().id() == 0 || (files.size() == 1 && !SortMarks.lacksOrderOf(table, files.getFirst().key()));
+RowSorter sorter = inOrder ? null : new RowSorter(table.rules().sorting(), filled, stamps);
         CompletableFuture<Void> added = storeHeld();
         for (OpenFile file : files) {
             added = added.thenComposeAsync(
-                    _ -> addRows(file, file.parseFooter().rowGroups(filled), chosen, output), executor);
+                    _ -> addRows(file, file.parseFooter().rowGroups(filled), chosen, sorter, output), executor);
         }
-        return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
+        if (sorter != null) {
+added = added.thenComposeAsync(_ -> write(sorter.drain(), output), executor);
+}
+return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
             if (failure != null) {
                 output.abandon();
             }
@@ -96,23 +106,36 @@ final class FileRewriter {
     }
 
     private CompletableFuture<Void> addRows(
-            OpenFile file, Iterator<RowGroupReader> groups, ChosenRows chosen, DataFileEncoder.Output output) {
+            OpenFile file, Iterator<RowGroupReader> groups, ChosenRows chosen, @Nullable RowSorter sorter, DataFileEncoder.Output output) {
         if (!groups.hasNext()) {
             return Futures.done();
         }
         RowGroupReader group = groups.next();
         ChosenRows own = chosen.next(group.rowCount());
-        CompletableFuture<Void> written = own.areNone()
-                        || (own.areAll() && mayCopyFrom(file) && output.tryCopy(group, file.tail()))
+        Consumer<Iterator<RowBatch>> taker = sorter == null ? output::write : sorter::add;
+CompletableFuture<Void> written = own.areNone()
+                        || (sorter == null && own.areAll() && mayCopyFrom(file) && output.tryCopy(group, file.tail()))
                 ? Futures.done()
                 : file.fetch(group, Runnable::run)
-                        .thenAcceptAsync(batches -> output.write(Iterators.map(batches.get(), own::among)), executor);
-        return written.thenCompose(_ -> storeHeld())
+                        .thenAcceptAsync(batches -> taker.accept(Iterators.map(batches.get(), own::among)), executor);
+        return written.thenCompose(_ -> sorter != null && sorter.isFull() ? write(sorter.drain(), output) : storeHeld())
                 .thenCompose(_ -> sink.giveWay())
-                .thenComposeAsync(_ -> addRows(file, groups, chosen, output), executor);
+                .thenComposeAsync(_ -> addRows(file, groups, chosen, sorter, output), executor);
     }
 
-    /** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */
+    private CompletableFuture<Void> write(Iterator<RowSorter.Sorted> sorted, DataFileEncoder.Output output) {
+for (long bytes = 0; bytes < HELD_BYTES; ) {
+if (!sorted.hasNext()) {
+return Futures.done();
+}
+RowSorter.Sorted next = sorted.next();
+output.write(next);
+bytes += next.rows().sizeBytes();
+}
+return storeHeld().thenCompose(_ -> sink.giveWay()).thenComposeAsync(_ -> write(sorted, output), executor);
+}
+
+/** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */
     private static boolean mayCopyFrom(OpenFile file) {
         return file.tail().length == file.file().fileSizeInBytes()
                 && FileSchemas.idIn(file.key()) != FileSchemas.UNNAMED

@@ -1,5 +1,7 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.object.SortMarks;
+import java.util.function.UnaryOperator;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
@@ -29,7 +31,10 @@ public final class Policy {
 
     private static final long ROUND_BYTES = 4 * SMALL_BYTES;
     private static final long ROUND_ROWS = 4 * SMALL_ROWS;
-    private static final int ROUND_FILES = 1024;
+    /** Fewer new rows than this wait for their table's next round to be sorted. */
+private static final long UNSORTED_ROWS = 100_000;
+
+private static final int ROUND_FILES = 1024;
     private static final int ROUND_MANIFESTS = 256;
 
     /** About 10,000 files of ten columns. */
@@ -54,11 +59,20 @@ public final class Policy {
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
         return merges >= period * table.tablets()
-                || !Shelves.toFold(manifests).isEmpty()
+                || hasWorkLeft(table, manifests) || unsorted(table, manifests).stream().mapToLong(Manifest::rows).sum() >= UNSORTED_ROWS
                 || countFresh(ofBusiestSpec(manifests)) >= period;
     }
 
-    /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
+    /** Whether a round is due whatever has been committed lately. */
+static boolean hasWorkLeft(TableDefinition table, List<Manifest> manifests) {
+return !Shelves.toFold(manifests).isEmpty() || unsorted(table, manifests).stream().anyMatch(manifest -> !manifest.is(Kind.FRESH));
+}
+
+static List<Manifest> unsorted(TableDefinition table, List<Manifest> manifests) {
+return manifests.stream().filter(manifest -> manifest.files() > 0 && SortMarks.lacksOrderOf(table, manifest.path())).toList();
+}
+
+/** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
     private static List<Manifest> ofBusiestSpec(List<Manifest> manifests) {
         return manifests.stream().collect(Collectors.groupingBy(Manifest::partitionSpecId)).values().stream()
                 .max(Comparator.comparingLong(Policy::countFresh))
@@ -94,7 +108,7 @@ public final class Policy {
         return count;
     }
 
-    /** {@link Shelves} that are due, or else the working manifest, the oldest fresh ones that fit in a round, and one with outdated files if those have none. */
+    /** {@link Shelves} that are due, or else the working manifest, the oldest fresh ones that fit in a round, and one with outdated or else unsorted files if those have none. */
     static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all) {
         List<Manifest> shelves = Shelves.toFold(all);
         if (!shelves.isEmpty()) {
@@ -104,7 +118,8 @@ public final class Policy {
                             all.stream().filter(manifest -> manifest.files() == 0))
                     .toList();
         }
-        List<Manifest> outdated = StaleManifests.withOutdatedFiles(all, table);
+        UnaryOperator<List<Manifest>> toRenew = StaleManifests.withOutdatedFiles(all, table).isEmpty() ? some -> unsorted(table, some) : some -> StaleManifests.withOutdatedFiles(some, table);
+List<Manifest> outdated = toRenew.apply(all);
         List<Manifest> busiest = ofBusiestSpec(all);
         List<Manifest> manifests = outdated.isEmpty() || countFresh(busiest) >= MIN_COMMITS_PER_ROUND
                 ? busiest
@@ -117,8 +132,8 @@ public final class Policy {
         List<Manifest> fresh =
                 manifests.stream().filter(manifest -> manifest.is(Kind.FRESH)).toList();
         chosen.addAll(fresh.subList(0, countWithin(2 * WORKING_MANIFEST_BYTES - bytesOf(table, chosen), table, fresh)));
-        if (StaleManifests.withOutdatedFiles(chosen, table).isEmpty()) {
-            StaleManifests.withOutdatedFiles(manifests, table).stream().limit(1).forEach(chosen::add);
+        if (toRenew.apply(chosen).isEmpty()) {
+            toRenew.apply(manifests).stream().limit(1).forEach(chosen::add);
         }
         return chosen;
     }

@@ -45,7 +45,7 @@ public record PreparedRewrite(
         return commit.finish(!applyTo(commit, table)
                 || more
                 || Policy.isDue(table, kept, 0)
-                || !Shelves.toFold(commit.manifests()).isEmpty());
+                || Policy.hasWorkLeft(table, commit.manifests()));
     }
 
     private List<Manifest> keptOf(Commit commit) {

@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.object.SortMarks;
 import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -66,7 +67,7 @@ public final class Rewriter {
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
         int specId = folded.isEmpty() ? specs.current().specId() : folded.getFirst().partitionSpecId();
         var round = new Round(table, specs.byId(specId), metadata, folded, keyPrefix, nowMillis);
-        return manifests.fetch(round.folded, specs).thenComposeAsync(fetched -> round.run(fetched, sink), executor);
+        return manifests.fetch(round.folded, specs).thenComposeAsync(fetched -> round.run(fetched, !folded.containsAll(Policy.unsorted(table, base.manifests())), sink), executor);
     }
 
     /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
@@ -105,6 +106,7 @@ public final class Rewriter {
         private final long nowMillis;
         private final List<Manifests.Written> written = new ArrayList<>();
         private Map<String, Long> addedBy = Map.of();
+private boolean leavesUnsorted;
 
         Round(
                 TableDefinition table,
@@ -122,7 +124,8 @@ public final class Rewriter {
             this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, Sink sink) {
+        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersAreUnsorted, Sink sink) {
+leavesUnsorted = othersAreUnsorted;
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
@@ -167,7 +170,7 @@ public final class Rewriter {
             }
             if (!compacted.unfit().isEmpty()) {
                 // Named as if they were renewed, so that no round tries again before the schema next changes.
-                write(all, compacted.unfit(), List.of(), Kind.SETTLED, table.schemaId());
+                write(all, compacted.unfit(), List.of(), Kind.SETTLED, table.schemaId(), SortMarks.of(table.rules().sorting().id()) + "-");
             }
             // A removed file's entry is as long as any, and a round may remove several manifests' worth.
             boolean apart = removed.size() > perManifest / 4;
@@ -195,7 +198,7 @@ public final class Rewriter {
                     replaced,
                     tidied,
                     // Shelves may have taken the turn of a round that was due for another reason.
-                    compacted.more() || ofShelves);
+                    compacted.more() || ofShelves || leavesUnsorted);
         }
 
         private List<Shelves.Shelf> placesOf(List<DataFile> leaving, int perManifest) {

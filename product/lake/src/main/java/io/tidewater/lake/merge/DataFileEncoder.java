@@ -1,5 +1,6 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.lake.object.SortMarks;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -36,7 +37,12 @@ public final class DataFileEncoder {
     /** The most that waits to be uploaded. This is four times what a round reads to join. */
     private static final long HELD_BYTES = 256 << 20;
 
-    private final PartitionSpec spec;
+    /** Sorted rows make about this many row groups, of which a query for one value reads one or two. */
+private static final int SORTED_GROUPS = 32;
+
+private static final long LEAST_SORTED_GROUP_ROWS = 16 << 10;
+
+private final PartitionSpec spec;
     private final String stem;
     private final int schemaId;
     private final List<DataFile> files = new ArrayList<>();
@@ -52,9 +58,8 @@ public final class DataFileEncoder {
         this.schemaId = schemaId;
     }
 
-    /** For rows that are all known to have these partition values, and these stamps. One output must end before the next begins. */
-    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps) {
-        return new Output(partition, shape, stamps);
+    /** For rows that are all known to have these partition values, and these stamps, and that will be written in this order or 0. One output must end before the next begins. */
+    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) { return new Output(partition, shape, stamps, orderId);
     }
 
     public long heldBytes() {
@@ -89,18 +94,20 @@ public final class DataFileEncoder {
         private final Schema filled;
         private final FileSchemas.Shape written;
         private final Stamps stamps;
+private final int orderId;
+private Stamps.@Nullable Builder resorted;
         private final int firstFile = files.size();
         private long rowsInFiles;
         private ByteArrayOutputStream bytes = new ByteArrayOutputStream(8 << 10);
         private ParquetWriter writer;
 
-        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps) {
-            this.partition = partition;
+        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) { this.partition = partition;
+this.orderId = orderId;
             this.stamps = stamps;
             this.filled = shape.filled();
             this.written =
                     new FileSchemas.Shape(PartitionedBlocks.writtenSchema(shape.whole()), shape.highestFilledId());
-            this.writer = new ParquetWriter(written, bytes);
+            this.writer = newWriter();
         }
 
         /** Rows that prove too large fail as {@link ErrorCode#LIMIT_EXCEEDED}. */
@@ -109,7 +116,20 @@ public final class DataFileEncoder {
                     .forEachRemaining(this::writeSlice);
         }
 
-        /** As {@link ParquetWriter#tryCopy}. */
+        /** In place of the other ways to write, for rows that a sorter has moved. */
+public void write(RowSorter.Sorted sorted) {
+resorted = resorted == null ? new Stamps.Builder() : resorted;
+for (long stamp : sorted.stamps().values()) {
+resorted.add(stamp, 1);
+}
+writeSlice(sorted.rows());
+}
+
+private ParquetWriter newWriter() {
+return new ParquetWriter(written, bytes).withGroupsOf(orderId == 0 ? Long.MAX_VALUE : Math.max(LEAST_SORTED_GROUP_ROWS, Math.ceilDiv(stamps.rows(), SORTED_GROUPS)));
+}
+
+/** As {@link ParquetWriter#tryCopy}. */
         public boolean tryCopy(RowGroupReader group, byte[] file) {
             makeRoom();
             try {
@@ -123,7 +143,7 @@ public final class DataFileEncoder {
             if (bytes.size() >= FILE_BYTES || writer.isFull()) {
                 end();
                 bytes = new ByteArrayOutputStream(8 << 10);
-                writer = new ParquetWriter(written, bytes);
+                writer = newWriter();
             }
             if (bytes.size() == 0 && heldBytes() >= HELD_BYTES) {
                 throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "a round has no room for more files");
@@ -140,7 +160,7 @@ public final class DataFileEncoder {
         }
 
         public void end() {
-            Stamps own = stamps.slice(rowsInFiles, rowsInFiles + writer.rowCount());
+            Stamps own = (resorted == null ? stamps : resorted.build()).slice(rowsInFiles, rowsInFiles + writer.rowCount());
             rowsInFiles += own.rows();
             byte[] stored = own.encode();
             FileSummary summary;
@@ -152,7 +172,7 @@ public final class DataFileEncoder {
             if (summary.rows() == 0) {
                 return;
             }
-            String name = new FileStamps(own.oldest(), own.newest(), stored.length).named(stem + nextNumber++);
+            String name = new FileStamps(own.oldest(), own.newest(), stored.length).named(stem + nextNumber++ + SortMarks.of(orderId));
             Upload upload = CheckedKeys.name(FileSchemas.named(name, schemaId), ".parquet", bytes.toByteArray());
             // Its inputs will be deleted, so it must be seen to open.
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());

@@ -50,7 +50,8 @@ public final class ParquetWriter {
     private final long[] columnNulls;
     private final List<PageBlocks.Rows> pending = new ArrayList<>();
     private final List<ByteBuffer> blocks = new ArrayList<>();
-    private int pendingRows;
+    private int groupRows = ROW_GROUP_ROWS;
+private int pendingRows;
     private long pendingBytes;
     private long rowsInBlocks;
     private long bytesInBlocks;
@@ -80,7 +81,13 @@ public final class ParquetWriter {
         this.columnNulls = new long[fileBounds.size()];
     }
 
-    /** That of the rows that it takes. */
+    /** Ends each row group at so many rows, if that is sooner. Call it before any row is written. */
+public ParquetWriter withGroupsOf(long rows) {
+groupRows = Math.clamp(rows, 1, ROW_GROUP_ROWS);
+return this;
+}
+
+/** That of the rows that it takes. */
     public Schema schema() {
         return schema;
     }
@@ -97,7 +104,7 @@ public final class ParquetWriter {
         long rowBytes = PageBlocks.Rows.bytesOfEach(batch) + (blanks == null ? 0 : blanks.add(batch));
         for (int from = 0; from < batch.rowCount(); ) {
             long room = Math.min(
-                    ROW_GROUP_ROWS - rowsInBlocks - pendingRows,
+                    groupRows - rowsInBlocks - pendingRows,
                     Math.ceilDiv(PageBlocks.MOST_BYTES - pendingBytes, rowBytes));
             int rows = (int) Math.min(room, batch.rowCount() - from);
             pending.add(new PageBlocks.Rows(batch, from, from + rows, rowBytes));
@@ -132,7 +139,7 @@ public final class ParquetWriter {
         rowsInBlocks += Varint.read(block);
         bytesInBlocks += Varint.read(block);
         blocks.add(block);
-        if (bytesInBlocks >= ROW_GROUP_BYTES || rowsInBlocks >= ROW_GROUP_ROWS) {
+        if (bytesInBlocks >= ROW_GROUP_BYTES || rowsInBlocks >= groupRows) {
             writeRowGroup();
         }
     }

@@ -1,5 +1,6 @@
 package io.tidewater.lake.stamp;
 
+import java.util.NoSuchElementException;
 import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryData;
 import org.apache.avro.io.BinaryDecoder;
@@ -118,26 +120,66 @@ public final class Stamps {
         return some.build();
     }
 
-    private interface Run {
+    public PrimitiveIterator.OfLong ofEachRow() {
+var runs = new Runs(this.runs);
+return new PrimitiveIterator.OfLong() {
+private long row;
+
+@Override
+public boolean hasNext() {
+return row < rows;
+}
+
+@Override
+public long nextLong() {
+if (row++ == runs.to && !runs.advance()) {
+throw new NoSuchElementException("row " + row + " has no stamp");
+}
+return runs.stamp;
+}
+};
+}
+
+private interface Run {
         void accept(long stamp, long from, long to);
     }
 
-    private static void forEachRun(byte[] runs, Run each) {
-        BinaryDecoder in = DecoderFactory.get().binaryDecoder(runs, null);
-        try {
-            long first = in.isEnd() ? 0 : in.readLong();
-            for (long row = 0; !in.isEnd(); ) {
-                long head = in.readLong();
-                long end = row + ((head & 1) == 0 ? 1 : in.readLong());
-                each.accept(first + (head >> 1), row, end);
-                row = end;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+    private static void forEachRun(byte[] encoded, Run each) {
+for (var runs = new Runs(encoded); runs.advance(); ) {
+each.accept(runs.stamp, runs.from, runs.to);
+}
+}
 
-    /** Takes rows in their order. Used once. */
+/** Stands at one run after another. */
+private static final class Runs {
+private final BinaryDecoder in;
+private long first;
+long stamp;
+long from;
+long to;
+
+Runs(byte[] encoded) {
+in = DecoderFactory.get().binaryDecoder(encoded, null);
+}
+
+boolean advance() {
+try {
+if (in.isEnd()) {
+return false;
+}
+first = to == 0 ? in.readLong() : first;
+long head = in.readLong();
+stamp = first + (head >> 1);
+from = to;
+to += (head & 1) == 0 ? 1 : in.readLong();
+return true;
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+}
+
+/** Takes rows in their order. Used once. */
     public static final class Builder {
         private byte[] runs = new byte[LONGEST_RUN_BYTES];
         private int size;

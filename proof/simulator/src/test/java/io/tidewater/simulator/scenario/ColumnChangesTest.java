@@ -3,6 +3,7 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -55,6 +56,17 @@ class ColumnChangesTest {
     }
 
     @Test
+void anIdThatWasNeverUsedIsKept() {
+TableDefinition before = story.await(story.client.addColumn(ORDERS, "x")).definition();
+TableDefinition now = change(new DefinitionChange.DropColumn("x"));
+Schema wanted = before.schema().addColumn("y", Type.LONG).dropColumn("x");
+
+var alter = new Call.AlterTable(ORDERS, now.id(), now.schemaId(), wanted);
+
+assertThat(story.await(story.client.router().call(alter)).definition().schema()).isEqualTo(wanted);
+}
+
+@Test
     void aDropIsRefusedIfItsColumnWasRenamedOnTheWay() {
         TableDefinition read = story.await(story.client.addColumn(ORDERS, "x")).definition();
         change(new DefinitionChange.RenameColumn("x", "kept"));
