@@ -201,16 +201,16 @@ public final class Tidewater implements AutoCloseable {
     }
 
     /** Partitions new rows by transforms such as {@code day(at)}, or by none. Older files keep their partitions. */
-public TableDefinition partitionBy(String table, List<String> transforms) {
-return changeTable(table, new DefinitionChange.PartitionBy(transforms));
-}
+    public TableDefinition partitionBy(String table, List<String> transforms) {
+        return changeTable(table, new DefinitionChange.PartitionBy(transforms));
+    }
 
-/** Has maintenance sort every file by columns such as {@code origin} and {@code at desc}, or by none. */
-public TableDefinition sortBy(String table, List<String> columns) {
-return changeTable(table, new DefinitionChange.SortBy(columns));
-}
+    /** Has maintenance sort every file by columns such as {@code origin} and {@code at desc}, or by none. */
+    public TableDefinition sortBy(String table, List<String> columns) {
+        return changeTable(table, new DefinitionChange.SortBy(columns));
+    }
 
-private TableDefinition changeTable(String table, DefinitionChange change) {
+    private TableDefinition changeTable(String table, DefinitionChange change) {
         return await(async.tables().change(TableName.parse(table), change)).definition();
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -27,6 +26,7 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.maintenance.Sifter;
 import io.tidewater.lake.merge.BlockJoiner;
@@ -44,7 +44,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Gatherers;
-import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Base tables as Iceberg v2 tables of Parquet files. Thread-safe. */

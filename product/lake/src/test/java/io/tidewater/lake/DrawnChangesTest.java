@@ -35,7 +35,7 @@ class DrawnChangesTest {
     private static final List<String> NAMES = List.of("a", "b", "x", "p", "v");
     private static final List<String> PLACES = List.of("", "s.", "items.", "m.");
     private static final List<String> TRANSFORMS = List.of("%s", "bucket(2, %s)", "bucket(3, %s)", "truncate(10, %s)");
-private static final List<String> TYPES = List.of("int", "string", "list<int>", "struct<x int>");
+    private static final List<String> TYPES = List.of("int", "string", "list<int>", "struct<x int>");
 
     private TestTable table = new TestTable(COLUMNS);
     private final List<RowBatch> written = new ArrayList<>();
@@ -132,8 +132,15 @@ private static final List<String> TYPES = List.of("int", "string", "list<int>", 
             case 3, 4 -> change(new DefinitionChange.RenameColumn(anyPath(random), pick(NAMES, random)));
             case 5 -> change(new DefinitionChange.DropColumn(anyPath(random)));
             case 6 -> table.changeOwner();
-case 13 -> change(new DefinitionChange.SortBy(random.ints(random.nextInt(3)).mapToObj(n -> pick(table.schema().names(), random) + (n < 0 ? " desc" : "")).toList()));
-case 12 -> change(new DefinitionChange.PartitionBy(random.ints(random.nextInt(3)).mapToObj(_ -> pick(TRANSFORMS, random).formatted(pick(table.schema().names(), random))).toList()));
+            case 13 ->
+                change(new DefinitionChange.SortBy(random.ints(random.nextInt(3))
+                        .mapToObj(n -> pick(table.schema().names(), random) + (n < 0 ? " desc" : ""))
+                        .toList()));
+            case 12 ->
+                change(new DefinitionChange.PartitionBy(random.ints(random.nextInt(3))
+                        .mapToObj(_ -> pick(TRANSFORMS, random)
+                                .formatted(pick(table.schema().names(), random)))
+                        .toList()));
             case 7, 8, 9 -> {
                 if (round != null) {
                     table.finish(round);
@@ -162,7 +169,7 @@ case 12 -> change(new DefinitionChange.PartitionBy(random.ints(random.nextInt(3)
             assertThat(table.stock().rows().stream().sorted().toList()).isEqualTo(modelFrom(0));
         }
         assertThat(table.stock().table.spec().fields()).hasSameSizeAs(table.definition.partitionBy());
-for (int column = 0; column < table.schema().size() && !written.isEmpty(); column++) {
+        for (int column = 0; column < table.schema().size() && !written.isEmpty(); column++) {
             Field field = table.schema().field(column);
             if (pick(written, random).project(table.schema()).get(0, column) instanceof Number value) {
                 String where = field.name() + " = " + value;

@@ -1,6 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.Commit;
@@ -11,6 +10,7 @@ import io.tidewater.lake.iceberg.ManifestEntry;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.object.LakeStore;
 import java.util.List;
 import org.apache.iceberg.DataFiles;
@@ -31,15 +31,16 @@ final class EarlierRelease {
         merge.files()
                 .forEach(file -> table.store.objects.put(unnamed(file.key()), table.store.objects.remove(file.key())));
         var manifests = new Manifests(store);
-        List<ManifestEntry> entries = manifests.describe(TableSpecs.only(spec), merge.files()).withoutStatistics().stream()
-                .map(file -> DataFiles.builder(spec)
-                        .withPath(unnamed(file.location()))
-                        .withFileSizeInBytes(file.fileSizeInBytes())
-                        .withRecordCount(file.recordCount())
-                        .withPartition(file.specId() == 0 ? file.partition() : partition)
-                        .build())
-                .map(file -> ManifestEntry.appended(file, 1))
-                .toList();
+        List<ManifestEntry> entries =
+                manifests.describe(TableSpecs.only(spec), merge.files()).withoutStatistics().stream()
+                        .map(file -> DataFiles.builder(spec)
+                                .withPath(unnamed(file.location()))
+                                .withFileSizeInBytes(file.fileSizeInBytes())
+                                .withRecordCount(file.recordCount())
+                                .withPartition(file.specId() == 0 ? file.partition() : partition)
+                                .build())
+                        .map(file -> ManifestEntry.appended(file, 1))
+                        .toList();
         var written =
                 manifests.write(spec, entries.iterator(), Manifest.Kind.FRESH, FileSchemas.UNNAMED, table.nextPrefix());
         var upload = new Upload(

@@ -131,7 +131,7 @@ class OutdatedFilesTest {
             table.append(Rows.of(table.schema(), 20, _ -> List.of("x".repeat(10_000) + nextId++)));
             table.maintain();
         }
-        assertThat(table.icebergKeys()).anyMatch(key -> key.endsWith(".settled.avro"));
+        assertThat(table.icebergKeys()).anyMatch(key -> key.endsWith(".shelf.avro"));
 
         table.alter(table.schema().addColumn("status", Type.STRING));
         table.maintain();

@@ -3,7 +3,9 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.filter.Filter;
+import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.lake.scan.Handover;
 import java.util.ArrayList;
@@ -13,74 +15,93 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import io.tidewater.api.rows.Column;
-import io.tidewater.api.schema.Schema;
 
 class SortingTest {
-private static final int ROWS_A_COMMIT = 60_000;
+    private static final int ROWS_A_COMMIT = 60_000;
 
-private final TestTable table = new TestTable("id long not null, origin int, note string");
-private final Random random = new Random(1);
-private long nextId;
+    private final TestTable table = new TestTable("id long not null, origin int, note string");
+    private final Random random = new Random(1);
+    private long nextId;
 
-/** The notes make the rows fill several of the sorter's windows. */
-@Test
-void aFileIsSortedFromEndToEndAndItsRowsKeepTheirStamps() {
-append();
-long first = table.base.timeline().sequence();
-append();
-append();
-assertThat(groupsFor("origin = 7")).isEqualTo(groupsFor("id >= 0"));
+    /** The notes make the rows fill several of the sorter's windows. */
+    @Test
+    void aFileIsSortedFromEndToEndAndItsRowsKeepTheirStamps() {
+        append();
+        long first = table.base.timeline().sequence();
+        append();
+        append();
+        assertThat(groupsFor("origin = 7")).isEqualTo(groupsFor("id >= 0"));
 
-table.change(new DefinitionChange.SortBy(List.of("origin", "id desc")));
-table.maintain();
+        table.change(new DefinitionChange.SortBy(List.of("origin", "id desc")));
+        table.maintain();
 
-assertThat(table.stock().files()).hasSize(1);
-assertThat(table.stock().table.sortOrder().fields()).hasSize(2);
-RowBatch rows = RowBatch.concat(table.scan(table.schema().select(List.of("id", "origin")), null));
-assertThat(IntStream.range(0, rows.rowCount()).mapToLong(row -> (rows.get(row, 1) instanceof Integer origin ? origin : -1) * nextId - (long) rows.get(row, 0)).toArray()).hasSize((int) nextId).isSorted();
-assertThat(idsSince(first)).isEqualTo(LongStream.range(ROWS_A_COMMIT, nextId).toArray());
-assertThat(groupsFor("id >= 0")).isGreaterThan(10);
-assertThat(groupsFor("origin = 7")).isOne();
-}
+        assertThat(table.stock().files()).hasSize(1);
+        assertThat(table.stock().table.sortOrder().fields()).hasSize(2);
+        RowBatch rows = RowBatch.concat(table.scan(table.schema().select(List.of("id", "origin")), null));
+        assertThat(IntStream.range(0, rows.rowCount())
+                        .mapToLong(row -> (rows.get(row, 1) instanceof Integer origin ? origin : -1) * nextId
+                                - (long) rows.get(row, 0))
+                        .toArray())
+                .hasSize((int) nextId)
+                .isSorted();
+        assertThat(idsSince(first))
+                .isEqualTo(LongStream.range(ROWS_A_COMMIT, nextId).toArray());
+        assertThat(groupsFor("id >= 0")).isGreaterThan(10);
+        assertThat(groupsFor("origin = 7")).isOne();
+    }
 
-@Test
-void manyNewRowsAreSortedWithoutWaitingForMoreCommits() {
-table.change(new DefinitionChange.SortBy(List.of("origin")));
-append();
-assertThat(table.base.wantsMaintenance()).isFalse();
-append();
+    @Test
+    void manyNewRowsAreSortedWithoutWaitingForMoreCommits() {
+        table.change(new DefinitionChange.SortBy(List.of("origin")));
+        append();
+        assertThat(table.base.wantsMaintenance()).isFalse();
+        append();
 
-table.maintain();
+        table.maintain();
 
-assertThat(groupsFor("origin = 7")).isOne();
-assertThat(table.rewrittenRows).isEqualTo(nextId);
-}
+        assertThat(groupsFor("origin = 7")).isOne();
+        assertThat(table.rewrittenRows).isEqualTo(nextId);
+    }
 
-@Test
-void aDamagedFileIsNotTriedForEver() {
-table.append(Rows.edges(table.schema(), 5, random));
-table.store.objects.replaceAll((key, bytes) -> key.endsWith(".parquet") ? new byte[bytes.length] : bytes);
-table.change(new DefinitionChange.SortBy(List.of("origin")));
+    @Test
+    void aDamagedFileIsNotTriedForEver() {
+        table.append(Rows.edges(table.schema(), 5, random));
+        table.store.objects.replaceAll((key, bytes) -> key.endsWith(".parquet") ? new byte[bytes.length] : bytes);
+        table.change(new DefinitionChange.SortBy(List.of("origin")));
 
-table.finish(table.startRewrite());
+        table.finish(table.startRewrite());
 
-assertThat(table.base.wantsMaintenance()).isFalse();
-}
+        assertThat(table.base.wantsMaintenance()).isFalse();
+    }
 
-private void append() {
-String note = "x".repeat(250);
-table.append(Rows.of(table.schema(), ROWS_A_COMMIT, row -> Arrays.asList(nextId++, row % 100 == 0 ? null : random.nextInt(300), note)));
-}
+    private void append() {
+        String note = "x".repeat(250);
+        table.append(Rows.of(
+                table.schema(),
+                ROWS_A_COMMIT,
+                row -> Arrays.asList(nextId++, row % 100 == 0 ? null : random.nextInt(300), note)));
+    }
 
-private int groupsFor(String where) {
-var groups = new ArrayList<Object>();
-table.lake.scan(table.definition, table.base, List.of(), new Schema(List.of()), Filter.parse(where, table.schema())).from(0, TestTable.plenty(), Handover.NONE).forEachRemaining(groups::add);
-return groups.size();
-}
+    private int groupsFor(String where) {
+        var groups = new ArrayList<Object>();
+        table.lake
+                .scan(
+                        table.definition,
+                        table.base,
+                        List.of(),
+                        new Schema(List.of()),
+                        Filter.parse(where, table.schema()))
+                .from(0, TestTable.plenty(), Handover.NONE)
+                .forEachRemaining(groups::add);
+        return groups.size();
+    }
 
-private long[] idsSince(long sequence) {
-var scan = table.lake.scan(table.definition, table.base, List.of(), table.schema().select(List.of("id")), null, sequence);
-return TestTable.read(scan, 0).stream().flatMapToLong(batch -> Arrays.stream(((Column.Longs) batch.column(0)).values())).sorted().toArray();
-}
+    private long[] idsSince(long sequence) {
+        var scan = table.lake.scan(
+                table.definition, table.base, List.of(), table.schema().select(List.of("id")), null, sequence);
+        return TestTable.read(scan, 0).stream()
+                .flatMapToLong(batch -> Arrays.stream(((Column.Longs) batch.column(0)).values()))
+                .sorted()
+                .toArray();
+    }
 }

@@ -35,11 +35,17 @@ public record SchemaHistory(List<Schema> schemas) {
     public Schema withUnusedIds(Schema next) {
         int current = current().highestId();
         int firstUnused = highestId() + 1;
-int lowestNew = next.allFields().mapToInt(Field::id).filter(id -> id > current).min().orElse(firstUnused);
-return lowestNew >= firstUnused ? next : new Schema(shifted(next.fields(), current, firstUnused - lowestNew)).validate();
-}
+        int lowestNew = next.allFields()
+                .mapToInt(Field::id)
+                .filter(id -> id > current)
+                .min()
+                .orElse(firstUnused);
+        return lowestNew >= firstUnused
+                ? next
+                : new Schema(shifted(next.fields(), current, firstUnused - lowestNew)).validate();
+    }
 
-/** The next schema, unless the field has had that name since {@code readSchemaId}, as after a repeat. */
+    /** The next schema, unless the field has had that name since {@code readSchemaId}, as after a repeat. */
     public Optional<Schema> afterRename(int readSchemaId, String path, String name) {
         Field field = schemas.get(readSchemaId).fieldAt(path);
         boolean done = schemas.stream()

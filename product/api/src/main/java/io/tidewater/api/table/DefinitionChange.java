@@ -1,10 +1,10 @@
 package io.tidewater.api.table;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an admin asks of a table's definition. On the wire it is an object whose {@code kind} field names it. */
@@ -73,26 +73,31 @@ public sealed interface DefinitionChange {
         }
     }
 
-/** Rows that are merged from now on go by these transforms. Older files keep their partitions. */
-@JsonTypeName("partition_by")
-record PartitionBy(List<String> terms) implements DefinitionChange {
-@Override
-public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
-List<PartitionTerm> parsed = Partitioning.parse(terms, readSchemaId, table.schemas().get(readSchemaId)).terms();
-parsed.forEach(term -> table.requireField(term.fieldId()));
-return table.partitionedBy(parsed);
-}
-}
+    /** Rows that are merged from now on go by these transforms. Older files keep their partitions. */
+    @JsonTypeName("partition_by")
+    record PartitionBy(List<String> terms) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            List<PartitionTerm> parsed = Partitioning.parse(
+                            terms, readSchemaId, table.schemas().get(readSchemaId))
+                    .terms();
+            parsed.forEach(term -> table.requireField(term.fieldId()));
+            return table.partitionedBy(parsed);
+        }
+    }
 
-/** Maintenance sorts every file by these columns, each of which may be followed by {@code desc}. */
-@JsonTypeName("sort_by")
-record SortBy(List<String> terms) implements DefinitionChange {
-@Override
-public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
-List<Sorting.Key> keys = Sorting.parse(terms, table.schemas().get(readSchemaId));
-keys.forEach(key -> table.requireField(key.fieldId()));
-TableRules rules = table.rules();
-return keys.equals(rules.sorting().keys()) ? table : table.revised(rules.withSorting(keys.isEmpty() ? Sorting.NONE : Sorting.atRevision(rules.revision() + 1, keys)));
-}
-}
+    /** Maintenance sorts every file by these columns, each of which may be followed by {@code desc}. */
+    @JsonTypeName("sort_by")
+    record SortBy(List<String> terms) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            List<Sorting.Key> keys = Sorting.parse(terms, table.schemas().get(readSchemaId));
+            keys.forEach(key -> table.requireField(key.fieldId()));
+            TableRules rules = table.rules();
+            return keys.equals(rules.sorting().keys())
+                    ? table
+                    : table.revised(rules.withSorting(
+                            keys.isEmpty() ? Sorting.NONE : Sorting.atRevision(rules.revision() + 1, keys)));
+        }
+    }
 }

@@ -14,15 +14,15 @@ public record Partitioning(int schemaId, List<PartitionTerm> terms) {
     }
 
     /** Iceberg's id for it. 1 is kept for files that have no partition. */
-public int specId() {
-return schemaId == 0 ? 0 : schemaId + 1;
-}
+    public int specId() {
+        return schemaId == 0 ? 0 : schemaId + 1;
+    }
 
-public static Partitioning ofSpec(int specId, List<PartitionTerm> terms) {
-return new Partitioning(Math.max(0, specId - 1), terms);
-}
+    public static Partitioning ofSpec(int specId, List<PartitionTerm> terms) {
+        return new Partitioning(Math.max(0, specId - 1), terms);
+    }
 
-static Partitioning parse(List<String> terms, int schemaId, Schema schema) {
+    static Partitioning parse(List<String> terms, int schemaId, Schema schema) {
         return new Partitioning(
                 schemaId,
                 terms.stream().map(term -> PartitionTerm.parse(term, schema)).toList());

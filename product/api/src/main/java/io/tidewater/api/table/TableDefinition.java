@@ -116,22 +116,23 @@ public record TableDefinition(
     }
 
     /** A new partitioning comes with a copy of the schema, so that it reaches every tablet as a new schema does. */
-public TableDefinition partitionedBy(List<PartitionTerm> terms) {
-var all = new ArrayList<>(partitionings());
-if (all.get(all.size() - 1).terms().equals(terms)) {
-return this;
-}
-all.add(new Partitioning(schemaId() + 1, terms));
-return withSchema(schema()).revised(rules.withPartitionings(all));
-}
+    public TableDefinition partitionedBy(List<PartitionTerm> terms) {
+        var all = new ArrayList<>(partitionings());
+        if (all.get(all.size() - 1).terms().equals(terms)) {
+            return this;
+        }
+        all.add(new Partitioning(schemaId() + 1, terms));
+        return withSchema(schema()).revised(rules.withPartitionings(all));
+    }
 
-void requireField(int id) {
-if (schema().findField(id).isEmpty()) {
-throw new TidewaterException(ErrorCode.SCHEMA_CONFLICT, "a column of " + name + " has been dropped since the table was read");
-}
-}
+    void requireField(int id) {
+        if (schema().findField(id).isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT, "a column of " + name + " has been dropped since the table was read");
+        }
+    }
 
-/** With a schema in which a column has another name, which {@code partitionBy} then has too. */
+    /** With a schema in which a column has another name, which {@code partitionBy} then has too. */
     TableDefinition withRenaming(Schema next) {
         List<Partitioning> all = partitionings();
         Partitioning last = all.get(all.size() - 1);

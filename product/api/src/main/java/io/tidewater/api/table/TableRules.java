@@ -18,7 +18,8 @@ public record TableRules(
         List<Partitioning> partitionings,
         boolean writersMayReplace,
         Gaining gaining,
-        @Nullable Retention retention, Sorting sorting) {
+        @Nullable Retention retention,
+        Sorting sorting) {
     public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER, null, Sorting.NONE);
 
     public TableRules {
@@ -32,7 +33,8 @@ public record TableRules(
                 List.of(),
                 writersMayReplace,
                 Gaining.NEVER.turned(gaining.on()),
-                retention == null ? null : retention.checkedAgainst(schema), sorting.forNewTable(schema));
+                retention == null ? null : retention.checkedAgainst(schema),
+                sorting.forNewTable(schema));
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
@@ -40,9 +42,9 @@ public record TableRules(
         if (retention != null && retention.fieldId() == fieldId) {
             return Optional.of("the table's retention goes by it");
         }
-if (sorting.keys().stream().anyMatch(key -> key.fieldId() == fieldId)) {
-return Optional.of("the table is sorted by it, so change its sort order first");
-}
+        if (sorting.keys().stream().anyMatch(key -> key.fieldId() == fieldId)) {
+            return Optional.of("the table is sorted by it, so change its sort order first");
+        }
         return Optional.empty();
     }
 
@@ -66,7 +68,7 @@ return Optional.of("the table is sorted by it, so change its sort order first");
         return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting);
     }
 
-TableRules withSorting(Sorting other) {
-return new TableRules(revision, partitionings, writersMayReplace, gaining, retention, other);
-}
+    TableRules withSorting(Sorting other) {
+        return new TableRules(revision, partitionings, writersMayReplace, gaining, retention, other);
+    }
 }

@@ -18,7 +18,8 @@ record Description(
         TableName table,
         String tableId,
         int tablets,
-        List<String> partitionBy, List<String> sortBy,
+        List<String> partitionBy,
+        List<String> sortBy,
         boolean gainsColumns,
         Retention.@Nullable ByName retention,
         int schemaId,
@@ -39,7 +40,8 @@ record Description(
                 table.name(),
                 table.id(),
                 table.tablets(),
-                table.partitionBy(), table.rules().sorting().textIn(table.schema()),
+                table.partitionBy(),
+                table.rules().sorting().textIn(table.schema()),
                 table.rules().gaining().on(),
                 table.rules().retention() == null
                         ? null

@@ -21,7 +21,9 @@ public final class TableCommand implements Group {
                 RenameColumnCommand.class,
                 DropColumnCommand.class,
                 AllowReplaceCommand.class,
-                GainColumnsCommand.class, LayoutCommand.Partition.class, LayoutCommand.Sort.class,
+                GainColumnsCommand.class,
+                LayoutCommand.Partition.class,
+                LayoutCommand.Sort.class,
                 RetentionCommand.class,
                 DropCommand.class,
                 LocationsCommand.class);

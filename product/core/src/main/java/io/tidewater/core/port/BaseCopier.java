@@ -1,8 +1,8 @@
 package io.tidewater.core.port;
 
-import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
@@ -67,6 +67,7 @@ public interface BaseCopier {
             long sequence,
             Optional<Position> position,
             Map<Integer, Long> generations,
-            List<Schema> schemas, List<Partitioning> partitionings,
+            List<Schema> schemas,
+            List<Partitioning> partitionings,
             List<File> files) {}
 }

@@ -1,6 +1,5 @@
 package io.tidewater.lake.audit;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -13,6 +12,7 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
 import java.util.ArrayList;
@@ -26,7 +26,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.PartitionSpec;
 
 /** Reads every object that one version of a base table reaches, past any cache, and checks them against each other. */
 public final class Auditor {

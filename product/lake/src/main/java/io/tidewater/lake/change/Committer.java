@@ -77,8 +77,9 @@ public final class Committer {
                         .thenCompose(build -> commits.after(parent, table, keyPrefix, nowMillis, build));
             case TableChange.Alter alter -> {
                 TableDefinition altered = alter.to();
-                boolean resorts = altered.rules().sorting().id() > table.rules().sorting().id();
-yield alterTo(altered, parent, resorts, keyPrefix, nowMillis, sink)
+                boolean resorts =
+                        altered.rules().sorting().id() > table.rules().sorting().id();
+                yield alterTo(altered, parent, resorts, keyPrefix, nowMillis, sink)
                         .thenCompose(build -> commits.after(parent, altered, keyPrefix, nowMillis, build));
             }
             case TableChange.Replace(var rewrite) ->
@@ -206,7 +207,9 @@ yield alterTo(altered, parent, resorts, keyPrefix, nowMillis, sink)
                         commit.parentSummary()
                                 .afterRewrite(Summary.Amount.of(List.of()), Summary.Amount.of(List.of()), List.of()));
             }
-            return commit.finish(parent.wantsMaintenance() || (resorts && current != null)); }); if (parent.manifestListKey() == null) {
+            return commit.finish(parent.wantsMaintenance() || (resorts && current != null));
+        });
+        if (parent.manifestListKey() == null) {
             return onlySchema;
         }
         return commits.cache()

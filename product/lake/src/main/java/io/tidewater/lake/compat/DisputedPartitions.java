@@ -27,10 +27,10 @@ public final class DisputedPartitions {
     private DisputedPartitions() {}
 
     public static PartitionSpec specIn(org.apache.iceberg.Schema schema) {
-return PartitionSpec.builderFor(schema).withSpecId(SPEC_ID).build();
-}
+        return PartitionSpec.builderFor(schema).withSpecId(SPEC_ID).build();
+    }
 
-/**
+    /**
      * Whether a file that was written for this partition must be listed without it. Spark and PyIceberg take "null != 1"
      * for true of a partition, and then do not test its rows. And release 0.1 set no values apart, nor did the next one's
      * compactions of its files.

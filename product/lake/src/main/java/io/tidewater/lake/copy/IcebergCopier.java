@@ -1,11 +1,11 @@
 package io.tidewater.lake.copy;
 
-import io.tidewater.api.table.PartitionTerm;
-import io.tidewater.api.table.Partitioning;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.api.time.Futures;
@@ -84,7 +84,15 @@ public final class IcebergCopier implements BaseCopier {
                 Metadata.positionIn(metadata.properties()),
                 Summary.of(current).totalGenerations(),
                 metadata.schemas().stream().map(Schema::fromJson).toList(),
-metadata.parseSpecs().chosen().stream().map(spec -> Partitioning.ofSpec(spec.specId(), spec.fields().stream().map(field -> new PartitionTerm(field.sourceId(), field.transform().toString())).toList())).toList(),
+                metadata.parseSpecs().chosen().stream()
+                        .map(spec -> Partitioning.ofSpec(
+                                spec.specId(),
+                                spec.fields().stream()
+                                        .map(field -> new PartitionTerm(
+                                                field.sourceId(),
+                                                field.transform().toString()))
+                                        .toList()))
+                        .toList(),
                 files.stream().flatMap(List::stream).toList());
     }
 

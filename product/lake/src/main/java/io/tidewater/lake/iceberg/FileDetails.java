@@ -33,11 +33,11 @@ public final class FileDetails {
     private static final int DISPUTED = 2;
 
     /** In place of the version, and before a spec's id: a file of any partitioning but the table's first. */
-private static final int LATER_SPEC = 3;
+    private static final int LATER_SPEC = 3;
 
-private record Place(int specId, AvroFormat.Row partition) {}
+    private record Place(int specId, AvroFormat.Row partition) {}
 
-private FileDetails() {}
+    private FileDetails() {}
 
     /** How the details of a partition's files start. An empty partition is among the {@link DisputedPartitions}. */
     public static byte[] label(PartitionSpec spec, List<@Nullable Object> partition) {
@@ -46,13 +46,13 @@ private FileDetails() {}
         try {
             var partitionFields = spec.partitionType().fields();
             if (partition.size() != partitionFields.size() || spec.specId() == DisputedPartitions.SPEC_ID) {
-out.writeInt(DISPUTED);
-} else if (spec.specId() == 0) {
-out.writeInt(VERSION);
-} else {
-out.writeInt(LATER_SPEC);
-out.writeInt(spec.specId());
-}
+                out.writeInt(DISPUTED);
+            } else if (spec.specId() == 0) {
+                out.writeInt(VERSION);
+            } else {
+                out.writeInt(LATER_SPEC);
+                out.writeInt(spec.specId());
+            }
             for (int i = 0; i < partition.size(); i++) {
                 writeValue(out, Conversions.toByteBuffer(partitionFields.get(i).type(), partition.get(i)));
             }
@@ -88,31 +88,36 @@ out.writeInt(spec.specId());
     }
 
     /** The id of the spec that lists this file. */
-public static int specId(TableSpecs specs, DataFile file) {
-return readPlace(DecoderFactory.get().binaryDecoder(file.details(), null), specs, file).specId;
-}
+    public static int specId(TableSpecs specs, DataFile file) {
+        return readPlace(DecoderFactory.get().binaryDecoder(file.details(), null), specs, file).specId;
+    }
 
-private static Place readPlace(Decoder in, TableSpecs specs, DataFile file) {
-try {
-PartitionSpec spec = specs.byId(switch (in.readInt()) {
-case VERSION -> 0;
-case DISPUTED -> DisputedPartitions.SPEC_ID;
-case LATER_SPEC -> in.readInt();
-default -> throw new TidewaterException(ErrorCode.CORRUPT, file.key() + " was merged by a newer version");
-});
-var fields = spec.partitionType().fields();
-var partition = new AvroFormat.Row(new Object[fields.size()]);
-for (int i = 0; i < partition.size(); i++) {
-Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
-partition.set(i, value instanceof CharSequence text ? text.toString() : value);
-}
-return DisputedPartitions.takes(spec, file.key(), partition) ? new Place(DisputedPartitions.SPEC_ID, AvroFormat.row()) : new Place(spec.specId(), partition);
-} catch (IOException e) {
-throw damaged(file, e);
-}
-}
+    private static Place readPlace(Decoder in, TableSpecs specs, DataFile file) {
+        try {
+            PartitionSpec spec = specs.byId(
+                    switch (in.readInt()) {
+                        case VERSION -> 0;
+                        case DISPUTED -> DisputedPartitions.SPEC_ID;
+                        case LATER_SPEC -> in.readInt();
+                        default ->
+                            throw new TidewaterException(
+                                    ErrorCode.CORRUPT, file.key() + " was merged by a newer version");
+                    });
+            var fields = spec.partitionType().fields();
+            var partition = new AvroFormat.Row(new Object[fields.size()]);
+            for (int i = 0; i < partition.size(); i++) {
+                Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
+                partition.set(i, value instanceof CharSequence text ? text.toString() : value);
+            }
+            return DisputedPartitions.takes(spec, file.key(), partition)
+                    ? new Place(DisputedPartitions.SPEC_ID, AvroFormat.row())
+                    : new Place(spec.specId(), partition);
+        } catch (IOException e) {
+            throw damaged(file, e);
+        }
+    }
 
-private static TidewaterException damaged(DataFile file, IOException cause) {
+    private static TidewaterException damaged(DataFile file, IOException cause) {
         return new TidewaterException(ErrorCode.CORRUPT, "the statistics of " + file.key() + " are damaged", cause);
     }
 
@@ -120,7 +125,7 @@ private static TidewaterException damaged(DataFile file, IOException cause) {
     public static org.apache.iceberg.DataFile decode(TableSpecs specs, DataFile file, String location) {
         Decoder in = DecoderFactory.get().binaryDecoder(file.details(), null);
         Place place = readPlace(in, specs, file);
-try {
+        try {
             var offsets = new ArrayList<Long>();
             for (int left = in.readInt(); left > 0; left--) {
                 offsets.add(in.readLong());
@@ -137,7 +142,13 @@ try {
                         readValue(in)));
             }
             return new MergedFile(
-                    place.specId, location, place.partition, file.sizeBytes(), offsets, metrics(file.rows(), columns), null);
+                    place.specId,
+                    location,
+                    place.partition,
+                    file.sizeBytes(),
+                    offsets,
+                    metrics(file.rows(), columns),
+                    null);
         } catch (IOException e) {
             throw damaged(file, e);
         }

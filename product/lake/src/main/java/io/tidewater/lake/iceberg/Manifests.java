@@ -1,6 +1,5 @@
 package io.tidewater.lake.iceberg;
 
-import io.tidewater.lake.object.SortMarks;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.api.rows.Iterators;
@@ -10,6 +9,7 @@ import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -101,10 +101,17 @@ public final class Manifests {
             return entry;
         });
         byte[] bytes = formats.get(spec).write(noted);
-int[] orders = entries.stream().filter(entry -> entry.status() != Status.DELETED).mapToInt(entry -> SortMarks.in(entry.file().location())).distinct().toArray();
-Upload upload = CheckedKeys.name(
+        int[] orders = entries.stream()
+                .filter(entry -> entry.status() != Status.DELETED)
+                .mapToInt(entry -> SortMarks.in(entry.file().location()))
+                .distinct()
+                .toArray();
+        Upload upload = CheckedKeys.name(
                 FileSchemas.named(
-                        keyPrefix + (orders.length == 1 && orders[0] != 0 ? SortMarks.of(orders[0]) + "-" : "") + (spec.specId() > DisputedPartitions.SPEC_ID ? "m" + spec.specId() : "") + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
+                        keyPrefix
+                                + (orders.length == 1 && orders[0] != 0 ? SortMarks.of(orders[0]) + "-" : "")
+                                + (spec.specId() > DisputedPartitions.SPEC_ID ? "m" + spec.specId() : "")
+                                + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
                                 + spec.schema().schemaId(),
                         fileSchemaId),
                 kind.extension,

@@ -2,7 +2,6 @@ package io.tidewater.lake.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.api.table.Sorting;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +12,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Position;
+import io.tidewater.api.table.Sorting;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.RequiredFields;
@@ -75,7 +75,7 @@ public record Metadata(
 
     /** Metadata without a location, schemas or snapshots, to be given its schemas by {@link #next}. */
     public static Metadata blank(String tableId, TableSpecs specs) {
-PartitionSpec spec = specs.byId(0);
+        PartitionSpec spec = specs.byId(0);
         return new Metadata(
                 FORMAT_VERSION,
                 tableId,
@@ -114,27 +114,41 @@ PartitionSpec spec = specs.byId(0);
         var log = retained.stream().map(Snapshot::logEntry).toList();
         var specs = new ArrayList<>(partitionSpecs);
         if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == DisputedPartitions.SPEC_ID)
-&& specs.stream().noneMatch(spec -> idOf(spec) == DisputedPartitions.SPEC_ID)) {
-specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specIn(PartitionSpec.unpartitioned().schema()))));
-}
-if (table.rules().partitionings().stream().anyMatch(each -> each.specId() > defaultSpecId)) {
-PartitionSpecs.build(table).chosen().stream().filter(spec -> spec.specId() > defaultSpecId).forEach(spec -> specs.add(tree(PartitionSpecParser.toJson(spec))));
-}
-return with(allSchemas, specs, ordersOf(table.rules().sorting()), highestColumnId, retained, log, timestampMs);
-}
+                && specs.stream().noneMatch(spec -> idOf(spec) == DisputedPartitions.SPEC_ID)) {
+            specs.add(tree(PartitionSpecParser.toJson(
+                    DisputedPartitions.specIn(PartitionSpec.unpartitioned().schema()))));
+        }
+        if (table.rules().partitionings().stream().anyMatch(each -> each.specId() > defaultSpecId)) {
+            PartitionSpecs.build(table).chosen().stream()
+                    .filter(spec -> spec.specId() > defaultSpecId)
+                    .forEach(spec -> specs.add(tree(PartitionSpecParser.toJson(spec))));
+        }
+        return with(allSchemas, specs, ordersOf(table.rules().sorting()), highestColumnId, retained, log, timestampMs);
+    }
 
-/** No file's entry names an order, so earlier ones need not be listed, and their columns can be dropped. */
-private static List<SortOrder> ordersOf(Sorting sorting) {
-var unsorted = new SortOrder(0, List.of());
-return sorting.id() == 0 ? List.of(unsorted) : List.of(unsorted, new SortOrder(sorting.id(), sorting.keys().stream().<JsonNode>map(key -> JSON.createObjectNode()
-.put("transform", "identity").put("source-id", key.fieldId()).put("direction", key.descending() ? "desc" : "asc").put("null-order", key.descending() ? "nulls-last" : "nulls-first")).toList()));
-}
+    /** No file's entry names an order, so earlier ones need not be listed, and their columns can be dropped. */
+    private static List<SortOrder> ordersOf(Sorting sorting) {
+        var unsorted = new SortOrder(0, List.of());
+        return sorting.id() == 0
+                ? List.of(unsorted)
+                : List.of(
+                        unsorted,
+                        new SortOrder(
+                                sorting.id(),
+                                sorting.keys().stream()
+                                        .<JsonNode>map(key -> JSON.createObjectNode()
+                                                .put("transform", "identity")
+                                                .put("source-id", key.fieldId())
+                                                .put("direction", key.descending() ? "desc" : "asc")
+                                                .put("null-order", key.descending() ? "nulls-last" : "nulls-first"))
+                                        .toList()));
+    }
 
-private static int idOf(JsonNode spec) {
-return spec.get("spec-id").asInt();
-}
+    private static int idOf(JsonNode spec) {
+        return spec.get("spec-id").asInt();
+    }
 
-/**
+    /**
      * Whatever the properties, the result also tells engines to rely only on counts. Spark would otherwise answer
      * {@code min} and {@code max} from bounds, which enclose a file's values but need not be among them.
      */
@@ -165,7 +179,9 @@ return spec.get("spec-id").asInt();
 
     private Metadata with(
             List<JsonNode> allSchemas,
-            List<JsonNode> specs, List<SortOrder> orders, int highestColumnId,
+            List<JsonNode> specs,
+            List<SortOrder> orders,
+            int highestColumnId,
             List<Snapshot> retained,
             List<LogEntry> log,
             long timestampMs) {
@@ -179,8 +195,17 @@ return spec.get("spec-id").asInt();
                 highestColumnId,
                 allSchemas.size() - 1,
                 allSchemas,
-                specs.stream().mapToInt(Metadata::idOf).filter(id -> id != DisputedPartitions.SPEC_ID).reduce(defaultSpecId, Math::max), specs,
-specs.stream().flatMap(spec -> spec.findValues("field-id").stream()).mapToInt(JsonNode::asInt).reduce(lastPartitionId, Math::max), orders.getLast().orderId(), orders,
+                specs.stream()
+                        .mapToInt(Metadata::idOf)
+                        .filter(id -> id != DisputedPartitions.SPEC_ID)
+                        .reduce(defaultSpecId, Math::max),
+                specs,
+                specs.stream()
+                        .flatMap(spec -> spec.findValues("field-id").stream())
+                        .mapToInt(JsonNode::asInt)
+                        .reduce(lastPartitionId, Math::max),
+                orders.getLast().orderId(),
+                orders,
                 properties,
                 current == null ? NO_SNAPSHOT : current.snapshotId(),
                 current == null ? Map.of() : Map.of("main", new Ref(current.snapshotId(), "branch")),
@@ -212,12 +237,15 @@ specs.stream().flatMap(spec -> spec.findValues("field-id").stream()).mapToInt(Js
     }
 
     /** The partitionings, bound to the current schema. */
-public TableSpecs parseSpecs() {
-var schema = SchemaParser.fromJson(schemas.getLast());
-return new TableSpecs(partitionSpecs.stream().filter(spec -> idOf(spec) != DisputedPartitions.SPEC_ID).map(spec -> PartitionSpecParser.fromJson(schema, spec)).toList());
-}
+    public TableSpecs parseSpecs() {
+        var schema = SchemaParser.fromJson(schemas.getLast());
+        return new TableSpecs(partitionSpecs.stream()
+                .filter(spec -> idOf(spec) != DisputedPartitions.SPEC_ID)
+                .map(spec -> PartitionSpecParser.fromJson(schema, spec))
+                .toList());
+    }
 
-public byte[] toJson() {
+    public byte[] toJson() {
         return toJson(this);
     }
 

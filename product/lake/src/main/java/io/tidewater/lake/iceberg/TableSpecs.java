@@ -11,41 +11,40 @@ import org.apache.iceberg.Schema;
 
 /** Every partition spec that a table's files may have, bound to one schema. */
 public final class TableSpecs {
-private final Map<Integer, PartitionSpec> byId = new HashMap<>();
-private final List<PartitionSpec> chosen;
+    private final Map<Integer, PartitionSpec> byId = new HashMap<>();
+    private final List<PartitionSpec> chosen;
 
-/** The last is current. That of {@link DisputedPartitions} is added here. */
-TableSpecs(List<PartitionSpec> chosen) {
-this.chosen = List.copyOf(chosen);
-byId.put(DisputedPartitions.SPEC_ID, DisputedPartitions.specIn(schema()));
-chosen.forEach(spec -> byId.put(spec.specId(), spec));
-}
+    /** The last is current. That of {@link DisputedPartitions} is added here. */
+    TableSpecs(List<PartitionSpec> chosen) {
+        this.chosen = List.copyOf(chosen);
+        byId.put(DisputedPartitions.SPEC_ID, DisputedPartitions.specIn(schema()));
+        chosen.forEach(spec -> byId.put(spec.specId(), spec));
+    }
 
-/** For files that are known to have this spec. */
-public static TableSpecs only(PartitionSpec spec) {
-return new TableSpecs(List.of(spec));
-}
+    /** For files that are known to have this spec. */
+    public static TableSpecs only(PartitionSpec spec) {
+        return new TableSpecs(List.of(spec));
+    }
 
-public PartitionSpec byId(int id) {
-PartitionSpec spec = byId.get(id);
-if (spec == null) {
-throw new TidewaterException(ErrorCode.CORRUPT, "a file has partition spec " + id + ", which its table lacks");
-}
-return spec;
-}
+    public PartitionSpec byId(int id) {
+        PartitionSpec spec = byId.get(id);
+        if (spec == null) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT, "a file has partition spec " + id + ", which its table lacks");
+        }
+        return spec;
+    }
 
+    /** Those that the table was partitioned by, oldest first. */
+    public List<PartitionSpec> chosen() {
+        return chosen;
+    }
 
+    public PartitionSpec current() {
+        return chosen.getLast();
+    }
 
-/** Those that the table was partitioned by, oldest first. */
-public List<PartitionSpec> chosen() {
-return chosen;
-}
-
-public PartitionSpec current() {
-return chosen.getLast();
-}
-
-public Schema schema() {
-return current().schema();
-}
+    public Schema schema() {
+        return current().schema();
+    }
 }

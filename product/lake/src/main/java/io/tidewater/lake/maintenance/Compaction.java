@@ -1,6 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.object.SortMarks;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -11,6 +10,7 @@ import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.SortMarks;
 import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,7 +54,9 @@ final class Compaction {
         this.plan = Policy.plan(files);
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
-                .filter(file -> FileSchemas.idIn(file.location()) < needed || Policy.isSwollen(file) || SortMarks.lacksOrderOf(table, file.location()))
+                .filter(file -> FileSchemas.idIn(file.location()) < needed
+                        || Policy.isSwollen(file)
+                        || SortMarks.lacksOrderOf(table, file.location()))
                 .toList();
         this.renewed = Policy.filesToRenew(outdated, plan);
     }

@@ -1,13 +1,9 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.api.rows.RowBatch;
-import io.tidewater.lake.merge.RowSorter;
-import io.tidewater.lake.object.SortMarks;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -15,7 +11,9 @@ import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.merge.RawBytes;
+import io.tidewater.lake.merge.RowSorter;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.SortMarks;
 import io.tidewater.lake.scan.OpenFile;
 import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.parquet.RowGroupReader;
@@ -24,7 +22,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one way by which rows go from some data files of a partition into others: many small files to join them, or one to
@@ -74,20 +74,25 @@ final class FileRewriter {
 
     private CompletableFuture<Void> rewrite(List<OpenFile> files, Stamps stamps, ChosenRows chosen) {
         FileSchemas.Shape shape = shapeOf(files);
-        DataFileEncoder.Output output =
-                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps, table.rules().sorting().id());
-Schema filled = shape.filled();
-boolean inOrder = table.rules().sorting().id() == 0 || (files.size() == 1 && !SortMarks.lacksOrderOf(table, files.getFirst().key()));
-RowSorter sorter = inOrder ? null : new RowSorter(table.rules().sorting(), filled, stamps);
+        DataFileEncoder.Output output = encoder.begin(
+                Policy.partitionOf(files.getFirst().file()),
+                shape,
+                stamps,
+                table.rules().sorting().id());
+        Schema filled = shape.filled();
+        boolean inOrder = table.rules().sorting().id() == 0
+                || (files.size() == 1
+                        && !SortMarks.lacksOrderOf(table, files.getFirst().key()));
+        RowSorter sorter = inOrder ? null : new RowSorter(table.rules().sorting(), filled, stamps);
         CompletableFuture<Void> added = storeHeld();
         for (OpenFile file : files) {
             added = added.thenComposeAsync(
                     _ -> addRows(file, file.parseFooter().rowGroups(filled), chosen, sorter, output), executor);
         }
         if (sorter != null) {
-added = added.thenComposeAsync(_ -> write(sorter.drain(), output), executor);
-}
-return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
+            added = added.thenComposeAsync(_ -> write(sorter.drain(), output), executor);
+        }
+        return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
             if (failure != null) {
                 output.abandon();
             }
@@ -106,14 +111,18 @@ return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
     }
 
     private CompletableFuture<Void> addRows(
-            OpenFile file, Iterator<RowGroupReader> groups, ChosenRows chosen, @Nullable RowSorter sorter, DataFileEncoder.Output output) {
+            OpenFile file,
+            Iterator<RowGroupReader> groups,
+            ChosenRows chosen,
+            @Nullable RowSorter sorter,
+            DataFileEncoder.Output output) {
         if (!groups.hasNext()) {
             return Futures.done();
         }
         RowGroupReader group = groups.next();
         ChosenRows own = chosen.next(group.rowCount());
         Consumer<Iterator<RowBatch>> taker = sorter == null ? output::write : sorter::add;
-CompletableFuture<Void> written = own.areNone()
+        CompletableFuture<Void> written = own.areNone()
                         || (sorter == null && own.areAll() && mayCopyFrom(file) && output.tryCopy(group, file.tail()))
                 ? Futures.done()
                 : file.fetch(group, Runnable::run)
@@ -124,18 +133,18 @@ CompletableFuture<Void> written = own.areNone()
     }
 
     private CompletableFuture<Void> write(Iterator<RowSorter.Sorted> sorted, DataFileEncoder.Output output) {
-for (long bytes = 0; bytes < HELD_BYTES; ) {
-if (!sorted.hasNext()) {
-return Futures.done();
-}
-RowSorter.Sorted next = sorted.next();
-output.write(next);
-bytes += next.rows().sizeBytes();
-}
-return storeHeld().thenCompose(_ -> sink.giveWay()).thenComposeAsync(_ -> write(sorted, output), executor);
-}
+        for (long bytes = 0; bytes < HELD_BYTES; ) {
+            if (!sorted.hasNext()) {
+                return Futures.done();
+            }
+            RowSorter.Sorted next = sorted.next();
+            output.write(next);
+            bytes += next.rows().sizeBytes();
+        }
+        return storeHeld().thenCompose(_ -> sink.giveWay()).thenComposeAsync(_ -> write(sorted, output), executor);
+    }
 
-/** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */
+    /** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */
     private static boolean mayCopyFrom(OpenFile file) {
         return file.tail().length == file.file().fileSizeInBytes()
                 && FileSchemas.idIn(file.key()) != FileSchemas.UNNAMED

@@ -1,17 +1,17 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.object.SortMarks;
-import java.util.function.UnaryOperator;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import io.tidewater.lake.merge.RawBytes;
+import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -32,9 +32,9 @@ public final class Policy {
     private static final long ROUND_BYTES = 4 * SMALL_BYTES;
     private static final long ROUND_ROWS = 4 * SMALL_ROWS;
     /** Fewer new rows than this wait for their table's next round to be sorted. */
-private static final long UNSORTED_ROWS = 100_000;
+    private static final long UNSORTED_ROWS = 100_000;
 
-private static final int ROUND_FILES = 1024;
+    private static final int ROUND_FILES = 1024;
     private static final int ROUND_MANIFESTS = 256;
 
     /** About 10,000 files of ten columns. */
@@ -59,20 +59,24 @@ private static final int ROUND_FILES = 1024;
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
         return merges >= period * table.tablets()
-                || hasWorkLeft(table, manifests) || unsorted(table, manifests).stream().mapToLong(Manifest::rows).sum() >= UNSORTED_ROWS
+                || hasWorkLeft(table, manifests)
+                || unsorted(table, manifests).stream().mapToLong(Manifest::rows).sum() >= UNSORTED_ROWS
                 || countFresh(ofBusiestSpec(manifests)) >= period;
     }
 
     /** Whether a round is due whatever has been committed lately. */
-static boolean hasWorkLeft(TableDefinition table, List<Manifest> manifests) {
-return !Shelves.toFold(manifests).isEmpty() || unsorted(table, manifests).stream().anyMatch(manifest -> !manifest.is(Kind.FRESH));
-}
+    static boolean hasWorkLeft(TableDefinition table, List<Manifest> manifests) {
+        return !Shelves.toFold(manifests).isEmpty()
+                || unsorted(table, manifests).stream().anyMatch(manifest -> !manifest.is(Kind.FRESH));
+    }
 
-static List<Manifest> unsorted(TableDefinition table, List<Manifest> manifests) {
-return manifests.stream().filter(manifest -> manifest.files() > 0 && SortMarks.lacksOrderOf(table, manifest.path())).toList();
-}
+    static List<Manifest> unsorted(TableDefinition table, List<Manifest> manifests) {
+        return manifests.stream()
+                .filter(manifest -> manifest.files() > 0 && SortMarks.lacksOrderOf(table, manifest.path()))
+                .toList();
+    }
 
-/** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
+    /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
     private static List<Manifest> ofBusiestSpec(List<Manifest> manifests) {
         return manifests.stream().collect(Collectors.groupingBy(Manifest::partitionSpecId)).values().stream()
                 .max(Comparator.comparingLong(Policy::countFresh))
@@ -118,8 +122,11 @@ return manifests.stream().filter(manifest -> manifest.files() > 0 && SortMarks.l
                             all.stream().filter(manifest -> manifest.files() == 0))
                     .toList();
         }
-        UnaryOperator<List<Manifest>> toRenew = StaleManifests.withOutdatedFiles(all, table).isEmpty() ? some -> unsorted(table, some) : some -> StaleManifests.withOutdatedFiles(some, table);
-List<Manifest> outdated = toRenew.apply(all);
+        UnaryOperator<List<Manifest>> toRenew =
+                StaleManifests.withOutdatedFiles(all, table).isEmpty()
+                        ? some -> unsorted(table, some)
+                        : some -> StaleManifests.withOutdatedFiles(some, table);
+        List<Manifest> outdated = toRenew.apply(all);
         List<Manifest> busiest = ofBusiestSpec(all);
         List<Manifest> manifests = outdated.isEmpty() || countFresh(busiest) >= MIN_COMMITS_PER_ROUND
                 ? busiest

@@ -1,6 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -13,6 +12,7 @@ import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import io.tidewater.lake.iceberg.ManifestEntry;
 import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.TableSpecs;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.apache.iceberg.PartitionSpec;
 
 /**
  * Lists the files of some manifests again, in the table's current schema. Each new manifest is stored before the next is
@@ -94,7 +93,9 @@ final class Relister {
         Map<String, Long> addedBy = fetched.snapshotIdsByLocation();
         Function<Boolean, Iterator<ManifestEntry>> entries = disputed -> Iterators.map(
                 fetched.files()
-                        .filter(file -> DisputedPartitions.takes(specs.byId(file.specId()), file.location(), file.partition()) == disputed)
+                        .filter(file ->
+                                DisputedPartitions.takes(specs.byId(file.specId()), file.location(), file.partition())
+                                        == disputed)
                         .iterator(),
                 file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
         CompletableFuture<Void> others =

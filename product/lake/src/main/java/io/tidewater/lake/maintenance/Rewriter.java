@@ -1,7 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.object.SortMarks;
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -10,7 +8,6 @@ import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.lake.commit.VersionCache.Contents;
-import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Entries;
@@ -21,8 +18,10 @@ import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -65,9 +64,15 @@ public final class Rewriter {
                     .thenApply(round -> round);
         }
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
-        int specId = folded.isEmpty() ? specs.current().specId() : folded.getFirst().partitionSpecId();
+        int specId =
+                folded.isEmpty() ? specs.current().specId() : folded.getFirst().partitionSpecId();
         var round = new Round(table, specs.byId(specId), metadata, folded, keyPrefix, nowMillis);
-        return manifests.fetch(round.folded, specs).thenComposeAsync(fetched -> round.run(fetched, !folded.containsAll(Policy.unsorted(table, base.manifests())), sink), executor);
+        return manifests
+                .fetch(round.folded, specs)
+                .thenComposeAsync(
+                        fetched ->
+                                round.run(fetched, !folded.containsAll(Policy.unsorted(table, base.manifests())), sink),
+                        executor);
     }
 
     /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
@@ -106,7 +111,7 @@ public final class Rewriter {
         private final long nowMillis;
         private final List<Manifests.Written> written = new ArrayList<>();
         private Map<String, Long> addedBy = Map.of();
-private boolean leavesUnsorted;
+        private boolean leavesUnsorted;
 
         Round(
                 TableDefinition table,
@@ -125,7 +130,7 @@ private boolean leavesUnsorted;
         }
 
         CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersAreUnsorted, Sink sink) {
-leavesUnsorted = othersAreUnsorted;
+            leavesUnsorted = othersAreUnsorted;
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
@@ -170,7 +175,13 @@ leavesUnsorted = othersAreUnsorted;
             }
             if (!compacted.unfit().isEmpty()) {
                 // Named as if they were renewed, so that no round tries again before the schema next changes.
-                write(all, compacted.unfit(), List.of(), Kind.SETTLED, table.schemaId(), SortMarks.of(table.rules().sorting().id()) + "-");
+                write(
+                        all,
+                        compacted.unfit(),
+                        List.of(),
+                        Kind.SETTLED,
+                        table.schemaId(),
+                        SortMarks.of(table.rules().sorting().id()) + "-");
             }
             // A removed file's entry is as long as any, and a round may remove several manifests' worth.
             boolean apart = removed.size() > perManifest / 4;

@@ -1,6 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
@@ -8,6 +7,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
 import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.scan.OpenFile;
 import io.tidewater.lake.scan.Pruner;
 import io.tidewater.parquet.RowGroupReader;
@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.PartitionSpec;
 
 /** Finds the rows of data files that pass a filter. It decodes only the filter's columns, where statistics leave doubt. Thread-safe. */
 final class RowFinder {

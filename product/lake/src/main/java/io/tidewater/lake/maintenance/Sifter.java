@@ -1,6 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
@@ -10,7 +9,6 @@ import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.port.Removal;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
-import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Entries;
@@ -21,6 +19,7 @@ import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;

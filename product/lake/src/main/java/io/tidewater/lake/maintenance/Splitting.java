@@ -1,12 +1,12 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Removal;
 import io.tidewater.lake.iceberg.Entries;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.maintenance.RowFinder.Share;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;

@@ -1,6 +1,5 @@
 package io.tidewater.lake.merge;
 
-import io.tidewater.lake.object.SortMarks;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -13,6 +12,7 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.object.SortMarks;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.ParquetWriter;
 import io.tidewater.lake.stamp.FileStamps;
@@ -38,11 +38,11 @@ public final class DataFileEncoder {
     private static final long HELD_BYTES = 256 << 20;
 
     /** Sorted rows make about this many row groups, of which a query for one value reads one or two. */
-private static final int SORTED_GROUPS = 32;
+    private static final int SORTED_GROUPS = 32;
 
-private static final long LEAST_SORTED_GROUP_ROWS = 16 << 10;
+    private static final long LEAST_SORTED_GROUP_ROWS = 16 << 10;
 
-private final PartitionSpec spec;
+    private final PartitionSpec spec;
     private final String stem;
     private final int schemaId;
     private final List<DataFile> files = new ArrayList<>();
@@ -59,7 +59,8 @@ private final PartitionSpec spec;
     }
 
     /** For rows that are all known to have these partition values, and these stamps, and that will be written in this order or 0. One output must end before the next begins. */
-    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) { return new Output(partition, shape, stamps, orderId);
+    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) {
+        return new Output(partition, shape, stamps, orderId);
     }
 
     public long heldBytes() {
@@ -94,15 +95,16 @@ private final PartitionSpec spec;
         private final Schema filled;
         private final FileSchemas.Shape written;
         private final Stamps stamps;
-private final int orderId;
-private Stamps.@Nullable Builder resorted;
+        private final int orderId;
+        private Stamps.@Nullable Builder resorted;
         private final int firstFile = files.size();
         private long rowsInFiles;
         private ByteArrayOutputStream bytes = new ByteArrayOutputStream(8 << 10);
         private ParquetWriter writer;
 
-        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) { this.partition = partition;
-this.orderId = orderId;
+        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) {
+            this.partition = partition;
+            this.orderId = orderId;
             this.stamps = stamps;
             this.filled = shape.filled();
             this.written =
@@ -117,19 +119,23 @@ this.orderId = orderId;
         }
 
         /** In place of the other ways to write, for rows that a sorter has moved. */
-public void write(RowSorter.Sorted sorted) {
-resorted = resorted == null ? new Stamps.Builder() : resorted;
-for (long stamp : sorted.stamps().values()) {
-resorted.add(stamp, 1);
-}
-writeSlice(sorted.rows());
-}
+        public void write(RowSorter.Sorted sorted) {
+            resorted = resorted == null ? new Stamps.Builder() : resorted;
+            for (long stamp : sorted.stamps().values()) {
+                resorted.add(stamp, 1);
+            }
+            writeSlice(sorted.rows());
+        }
 
-private ParquetWriter newWriter() {
-return new ParquetWriter(written, bytes).withGroupsOf(orderId == 0 ? Long.MAX_VALUE : Math.max(LEAST_SORTED_GROUP_ROWS, Math.ceilDiv(stamps.rows(), SORTED_GROUPS)));
-}
+        private ParquetWriter newWriter() {
+            return new ParquetWriter(written, bytes)
+                    .withGroupsOf(
+                            orderId == 0
+                                    ? Long.MAX_VALUE
+                                    : Math.max(LEAST_SORTED_GROUP_ROWS, Math.ceilDiv(stamps.rows(), SORTED_GROUPS)));
+        }
 
-/** As {@link ParquetWriter#tryCopy}. */
+        /** As {@link ParquetWriter#tryCopy}. */
         public boolean tryCopy(RowGroupReader group, byte[] file) {
             makeRoom();
             try {
@@ -160,7 +166,8 @@ return new ParquetWriter(written, bytes).withGroupsOf(orderId == 0 ? Long.MAX_VA
         }
 
         public void end() {
-            Stamps own = (resorted == null ? stamps : resorted.build()).slice(rowsInFiles, rowsInFiles + writer.rowCount());
+            Stamps own =
+                    (resorted == null ? stamps : resorted.build()).slice(rowsInFiles, rowsInFiles + writer.rowCount());
             rowsInFiles += own.rows();
             byte[] stored = own.encode();
             FileSummary summary;
@@ -172,7 +179,8 @@ return new ParquetWriter(written, bytes).withGroupsOf(orderId == 0 ? Long.MAX_VA
             if (summary.rows() == 0) {
                 return;
             }
-            String name = new FileStamps(own.oldest(), own.newest(), stored.length).named(stem + nextNumber++ + SortMarks.of(orderId));
+            String name = new FileStamps(own.oldest(), own.newest(), stored.length)
+                    .named(stem + nextNumber++ + SortMarks.of(orderId));
             Upload upload = CheckedKeys.name(FileSchemas.named(name, schemaId), ".parquet", bytes.toByteArray());
             // Its inputs will be deleted, so it must be seen to open.
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());

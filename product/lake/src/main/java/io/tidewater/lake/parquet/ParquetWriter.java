@@ -51,7 +51,7 @@ public final class ParquetWriter {
     private final List<PageBlocks.Rows> pending = new ArrayList<>();
     private final List<ByteBuffer> blocks = new ArrayList<>();
     private int groupRows = ROW_GROUP_ROWS;
-private int pendingRows;
+    private int pendingRows;
     private long pendingBytes;
     private long rowsInBlocks;
     private long bytesInBlocks;
@@ -82,12 +82,12 @@ private int pendingRows;
     }
 
     /** Ends each row group at so many rows, if that is sooner. Call it before any row is written. */
-public ParquetWriter withGroupsOf(long rows) {
-groupRows = Math.clamp(rows, 1, ROW_GROUP_ROWS);
-return this;
-}
+    public ParquetWriter withGroupsOf(long rows) {
+        groupRows = Math.clamp(rows, 1, ROW_GROUP_ROWS);
+        return this;
+    }
 
-/** That of the rows that it takes. */
+    /** That of the rows that it takes. */
     public Schema schema() {
         return schema;
     }

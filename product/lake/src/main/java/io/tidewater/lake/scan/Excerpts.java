@@ -1,14 +1,13 @@
 package io.tidewater.lake.scan;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.parquet.Excerpt;
 import io.tidewater.parquet.RowGroupReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Says which of a scan's row groups its reader may decode, and cuts them out of their files. */

@@ -1,16 +1,15 @@
 package io.tidewater.lake.scan;
 
-import io.tidewater.lake.iceberg.TableSpecs;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.api.filter.Filter;
-import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.RowGroupReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -28,18 +27,18 @@ public final class Pruner {
     private final long since;
     private final boolean filtered;
     private final TableSpecs specs;
-private final Expression rows;
-private final Map<Integer, Tests> bySpec = new HashMap<>();
+    private final Expression rows;
+    private final Map<Integer, Tests> bySpec = new HashMap<>();
     private final InclusiveMetricsEvaluator statistics;
     private final InclusiveMetricsEvaluator failing;
 
     private record Tests(ManifestEvaluator manifests, Evaluator partitions) {}
 
-public Pruner(TableSpecs specs, @Nullable Filter filter, long since) {
+    public Pruner(TableSpecs specs, @Nullable Filter filter, long since) {
         this.since = since;
         filtered = filter != null;
         this.specs = specs;
-rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
+        rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
         statistics = new InclusiveMetricsEvaluator(specs.schema(), rows);
         failing = new InclusiveMetricsEvaluator(
                 specs.schema(),
@@ -47,16 +46,21 @@ rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(f
     }
 
     private Tests testsOf(int specId) {
-return bySpec.computeIfAbsent(specId, _ -> {
-PartitionSpec spec = specs.byId(specId);
-// Truncating the lowest integers wraps round to the highest. Column bounds prune such tables just as well.
-boolean mayWrap = spec.fields().stream().anyMatch(field -> field.transform().toString().startsWith("truncate"));
-Expression partition = mayWrap ? Expressions.alwaysTrue() : Projections.inclusive(spec).project(rows);
-return new Tests(ManifestEvaluator.forPartitionFilter(partition, spec, true), new Evaluator(spec.partitionType(), partition));
-});
-}
+        return bySpec.computeIfAbsent(specId, _ -> {
+            PartitionSpec spec = specs.byId(specId);
+            // Truncating the lowest integers wraps round to the highest. Column bounds prune such tables just as well.
+            boolean mayWrap = spec.fields().stream()
+                    .anyMatch(field -> field.transform().toString().startsWith("truncate"));
+            Expression partition = mayWrap
+                    ? Expressions.alwaysTrue()
+                    : Projections.inclusive(spec).project(rows);
+            return new Tests(
+                    ManifestEvaluator.forPartitionFilter(partition, spec, true),
+                    new Evaluator(spec.partitionType(), partition));
+        });
+    }
 
-/** Holds for every row that does not pass: the filter is false for it, or unknown, which takes a null. */
+    /** Holds for every row that does not pass: the filter is false for it, or unknown, which takes a null. */
     private static Filter failing(Filter filter) {
         var reasons = new ArrayList<Filter>(List.of(new Filter.Not(filter)));
         filter.fields().forEach(field -> reasons.add(new Filter.IsNull(field)));

@@ -1,6 +1,5 @@
 package io.tidewater.lake.scan;
 
-import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
@@ -9,6 +8,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.Excerpt;
@@ -28,7 +28,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.tidewater.lake.stamp;
 
-import java.util.NoSuchElementException;
 import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -12,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryData;
@@ -121,65 +121,65 @@ public final class Stamps {
     }
 
     public PrimitiveIterator.OfLong ofEachRow() {
-var runs = new Runs(this.runs);
-return new PrimitiveIterator.OfLong() {
-private long row;
+        var runs = new Runs(this.runs);
+        return new PrimitiveIterator.OfLong() {
+            private long row;
 
-@Override
-public boolean hasNext() {
-return row < rows;
-}
+            @Override
+            public boolean hasNext() {
+                return row < rows;
+            }
 
-@Override
-public long nextLong() {
-if (row++ == runs.to && !runs.advance()) {
-throw new NoSuchElementException("row " + row + " has no stamp");
-}
-return runs.stamp;
-}
-};
-}
+            @Override
+            public long nextLong() {
+                if (row++ == runs.to && !runs.advance()) {
+                    throw new NoSuchElementException("row " + row + " has no stamp");
+                }
+                return runs.stamp;
+            }
+        };
+    }
 
-private interface Run {
+    private interface Run {
         void accept(long stamp, long from, long to);
     }
 
     private static void forEachRun(byte[] encoded, Run each) {
-for (var runs = new Runs(encoded); runs.advance(); ) {
-each.accept(runs.stamp, runs.from, runs.to);
-}
-}
+        for (var runs = new Runs(encoded); runs.advance(); ) {
+            each.accept(runs.stamp, runs.from, runs.to);
+        }
+    }
 
-/** Stands at one run after another. */
-private static final class Runs {
-private final BinaryDecoder in;
-private long first;
-long stamp;
-long from;
-long to;
+    /** Stands at one run after another. */
+    private static final class Runs {
+        private final BinaryDecoder in;
+        private long first;
+        long stamp;
+        long from;
+        long to;
 
-Runs(byte[] encoded) {
-in = DecoderFactory.get().binaryDecoder(encoded, null);
-}
+        Runs(byte[] encoded) {
+            in = DecoderFactory.get().binaryDecoder(encoded, null);
+        }
 
-boolean advance() {
-try {
-if (in.isEnd()) {
-return false;
-}
-first = to == 0 ? in.readLong() : first;
-long head = in.readLong();
-stamp = first + (head >> 1);
-from = to;
-to += (head & 1) == 0 ? 1 : in.readLong();
-return true;
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
-}
+        boolean advance() {
+            try {
+                if (in.isEnd()) {
+                    return false;
+                }
+                first = to == 0 ? in.readLong() : first;
+                long head = in.readLong();
+                stamp = first + (head >> 1);
+                from = to;
+                to += (head & 1) == 0 ? 1 : in.readLong();
+                return true;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
 
-/** Takes rows in their order. Used once. */
+    /** Takes rows in their order. Used once. */
     public static final class Builder {
         private byte[] runs = new byte[LONGEST_RUN_BYTES];
         private int size;

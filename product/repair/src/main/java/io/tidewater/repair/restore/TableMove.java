@@ -1,11 +1,11 @@
 package io.tidewater.repair.restore;
 
-import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.Timeline;
@@ -165,8 +165,10 @@ final class TableMove implements BaseCopier.Target {
         for (Schema later :
                 schemas.subList(Math.min(schemas.size(), table.schemas().size()), schemas.size())) {
             int id = table.schemaId() + 1;
-Optional<Partitioning> begun = version.orElseThrow().partitionings().stream().filter(each -> each.schemaId() == id).findAny();
-table = begun.isPresent() ? table.partitionedBy(begun.get().terms()) : table.withSchema(later);
+            Optional<Partitioning> begun = version.orElseThrow().partitionings().stream()
+                    .filter(each -> each.schemaId() == id)
+                    .findAny();
+            table = begun.isPresent() ? table.partitionedBy(begun.get().terms()) : table.withSchema(later);
         }
         Map<Integer, Long> held = version.map(BaseCopier.Outline::generations).orElse(Map.of());
         BaseTable base = version.map(BaseCopier.Outline::base)

@@ -54,7 +54,9 @@ public final class TablesApi {
             Retention.@Nullable ByName setRetention,
             boolean clearRetention,
             @Nullable Boolean allowReplace,
-            @Nullable Boolean gainColumns, @Nullable List<String> sortBy, @Nullable List<String> partitionBy,
+            @Nullable Boolean gainColumns,
+            @Nullable List<String> sortBy,
+            @Nullable List<String> partitionBy,
             @Nullable String type,
             @Nullable String to,
             boolean dryRun) {
@@ -78,12 +80,12 @@ public final class TablesApi {
             }
 
             if (partitionBy != null) {
-changes.add(new DefinitionChange.PartitionBy(partitionBy));
-}
-if (sortBy != null) {
-changes.add(new DefinitionChange.SortBy(sortBy));
-}
-if (gainColumns != null) {
+                changes.add(new DefinitionChange.PartitionBy(partitionBy));
+            }
+            if (sortBy != null) {
+                changes.add(new DefinitionChange.SortBy(sortBy));
+            }
+            if (gainColumns != null) {
                 changes.add(new DefinitionChange.GainColumns(gainColumns));
             }
             return changes;

@@ -22,7 +22,8 @@ public final class ToyCopier implements BaseCopier {
                     version.sequence(),
                     Optional.empty(),
                     generations,
-                    List.of(), List.of(),
+                    List.of(),
+                    List.of(),
                     filesOf(version));
         });
     }

@@ -3,10 +3,10 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
@@ -56,17 +56,19 @@ class ColumnChangesTest {
     }
 
     @Test
-void anIdThatWasNeverUsedIsKept() {
-TableDefinition before = story.await(story.client.addColumn(ORDERS, "x")).definition();
-TableDefinition now = change(new DefinitionChange.DropColumn("x"));
-Schema wanted = before.schema().addColumn("y", Type.LONG).dropColumn("x");
+    void anIdThatWasNeverUsedIsKept() {
+        TableDefinition before =
+                story.await(story.client.addColumn(ORDERS, "x")).definition();
+        TableDefinition now = change(new DefinitionChange.DropColumn("x"));
+        Schema wanted = before.schema().addColumn("y", Type.LONG).dropColumn("x");
 
-var alter = new Call.AlterTable(ORDERS, now.id(), now.schemaId(), wanted);
+        var alter = new Call.AlterTable(ORDERS, now.id(), now.schemaId(), wanted);
 
-assertThat(story.await(story.client.router().call(alter)).definition().schema()).isEqualTo(wanted);
-}
+        assertThat(story.await(story.client.router().call(alter)).definition().schema())
+                .isEqualTo(wanted);
+    }
 
-@Test
+    @Test
     void aDropIsRefusedIfItsColumnWasRenamedOnTheWay() {
         TableDefinition read = story.await(story.client.addColumn(ORDERS, "x")).definition();
         change(new DefinitionChange.RenameColumn("x", "kept"));
@@ -130,24 +132,24 @@ assertThat(story.await(story.client.router().call(alter)).definition().schema())
     }
 
     @Test
-void aPartitioningReachesEveryTabletAndFollowsARename() {
-story.write(3);
-var stuck = story.hold(story.logging(LogRecord.Installed.class));
-var changed = story.client.change(ORDERS, new DefinitionChange.PartitionBy(List.of("bucket(4, width)")));
-story.untilHit(stuck);
-stuck.lift();
-story.restartOwner();
-story.await(changed);
-change(new DefinitionChange.RenameColumn("width", "w"));
-story.pass(5);
-story.restartOwner();
+    void aPartitioningReachesEveryTabletAndFollowsARename() {
+        story.write(3);
+        var stuck = story.hold(story.logging(LogRecord.Installed.class));
+        var changed = story.client.change(ORDERS, new DefinitionChange.PartitionBy(List.of("bucket(4, width)")));
+        story.untilHit(stuck);
+        stuck.lift();
+        story.restartOwner();
+        story.await(changed);
+        change(new DefinitionChange.RenameColumn("width", "w"));
+        story.pass(5);
+        story.restartOwner();
 
-assertThat(story.rows()).isEqualTo(3);
-assertThat(story.tablet(1).definition()).isEqualTo(story.tablet(0).definition());
-assertThat(story.tablet(1).definition().partitionBy()).containsExactly("bucket(4, w)");
-}
+        assertThat(story.rows()).isEqualTo(3);
+        assertThat(story.tablet(1).definition()).isEqualTo(story.tablet(0).definition());
+        assertThat(story.tablet(1).definition().partitionBy()).containsExactly("bucket(4, w)");
+    }
 
-@Test
+    @Test
     void aPauseEndsByItself() {
         change(new DefinitionChange.GainColumns(true));
         List.of("x", "y").forEach(name -> story.await(bring(name)));

@@ -1,10 +1,10 @@
 package io.tidewater.core.format.record;
 
-import io.tidewater.api.table.Sorting;
 import io.tidewater.api.table.Gaining;
 import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.Sorting;
 import io.tidewater.api.table.TableRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,18 +14,32 @@ public record SavedRules(
         int revision,
         List<SavedPartitioning> partitionings,
         boolean writersMayReplace,
-        @Nullable SavedGaining gaining, @Nullable SavedRetention retention, @Nullable SavedSorting sorting) {
-public record SavedSortKey(int fieldId, boolean descending) {}
+        @Nullable SavedGaining gaining,
+        @Nullable SavedRetention retention,
+        @Nullable SavedSorting sorting) {
+    public record SavedSortKey(int fieldId, boolean descending) {}
 
-public record SavedSorting(int id, List<SavedSortKey> keys) {
-static @Nullable SavedSorting of(Sorting now) {
-return now.id() == 0 ? null : new SavedSorting(now.id(), now.keys().stream().map(key -> new SavedSortKey(key.fieldId(), key.descending())).toList());
-}
+    public record SavedSorting(int id, List<SavedSortKey> keys) {
+        static @Nullable SavedSorting of(Sorting now) {
+            return now.id() == 0
+                    ? null
+                    : new SavedSorting(
+                            now.id(),
+                            now.keys().stream()
+                                    .map(key -> new SavedSortKey(key.fieldId(), key.descending()))
+                                    .toList());
+        }
 
-static Sorting restore(@Nullable SavedSorting saved) {
-return saved == null ? Sorting.NONE : new Sorting(saved.id, saved.keys.stream().map(key -> new Sorting.Key(key.fieldId, key.descending)).toList());
-}
-}
+        static Sorting restore(@Nullable SavedSorting saved) {
+            return saved == null
+                    ? Sorting.NONE
+                    : new Sorting(
+                            saved.id,
+                            saved.keys.stream()
+                                    .map(key -> new Sorting.Key(key.fieldId, key.descending))
+                                    .toList());
+        }
+    }
 
     public record SavedGaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
         static @Nullable SavedGaining of(Gaining now) {
@@ -79,7 +93,8 @@ return saved == null ? Sorting.NONE : new Sorting(saved.id, saved.keys.stream().
                                 ? null
                                 : new SavedRetention(
                                         rules.retention().fieldId(),
-                                        rules.retention().keepMillis()), SavedSorting.of(rules.sorting()));
+                                        rules.retention().keepMillis()),
+                        SavedSorting.of(rules.sorting()));
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -94,6 +109,7 @@ return saved == null ? Sorting.NONE : new Sorting(saved.id, saved.keys.stream().
                         SavedGaining.restore(saved.gaining),
                         saved.retention == null
                                 ? null
-                                : new Retention(saved.retention.fieldId, saved.retention.keepMillis), SavedSorting.restore(saved.sorting));
+                                : new Retention(saved.retention.fieldId, saved.retention.keepMillis),
+                        SavedSorting.restore(saved.sorting));
     }
 }
