@@ -21,6 +21,8 @@ final class Figures {
     private final World world;
     private final Map<TableName, Tables> classes = new HashMap<>();
     private final Map<String, Double> lastAcknowledgements = new HashMap<>();
+    private final Map<String, String> formerOwners = new HashMap<>();
+    private final Map<String, Double> movedAt = new HashMap<>();
     private final List<Wait> appends = new ArrayList<>();
     private final List<Wait> checkpoints = new ArrayList<>();
     private Events events = new Events(0, 0, 0, 0);
@@ -106,6 +108,24 @@ final class Figures {
     /** For how much of the trouble this node went on taking appends. */
     double relievedIn(Machine node) {
         return Math.max(0, lastAcknowledgements.getOrDefault(node.address(), 0.0) - Rig.START);
+    }
+
+    /** From the trouble's start until other nodes had logged rows in every shard that this one had. */
+    double replacedIn(Machine node) {
+        return formerOwners.entrySet().stream()
+                .filter(shard -> shard.getValue().equals(node.address()))
+                .mapToDouble(shard -> movedAt.getOrDefault(shard.getKey(), NEVER) - Rig.START)
+                .max()
+                .orElseThrow();
+    }
+
+    void rowsLogged(String shard, String node) {
+        if (now() < Rig.START) {
+            formerOwners.put(shard, node);
+            movedAt.remove(shard);
+        } else if (!node.equals(formerOwners.get(shard))) {
+            movedAt.putIfAbsent(shard, now());
+        }
     }
 
     /** Since the trouble began. */

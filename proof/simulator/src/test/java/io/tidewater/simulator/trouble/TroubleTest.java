@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -112,17 +113,18 @@ class TroubleTest {
 
     @Test
     void aNodeThatCrawlsIsRelieved() {
-        assertRelieved(node -> node.crawl(Duration.ofMillis(15), Duration.ofMillis(85)));
+        assertRelieved(Figures::replacedIn, node -> node.crawl(Duration.ofMillis(15), Duration.ofMillis(85)));
     }
 
     @Test
     void aNodeThatStuttersIsRelieved() {
-        assertRelieved(node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
+        // Its last answer may come a whole pause after it has been replaced.
+        assertRelieved(Figures::replacedIn, node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
     }
 
     @Test
     void aNodeWhoseLinkToTheStoreLosesPacketsIsRelieved() {
-        assertRelieved(node -> node.host().storeLink().lose(0.3));
+        assertRelieved(Figures::relievedIn, node -> node.host().storeLink().lose(0.3));
     }
 
     @Test
@@ -144,7 +146,7 @@ class TroubleTest {
         });
     }
 
-    private static void assertRelieved(Consumer<Machine> trouble) {
+    private static void assertRelieved(ToDoubleBiFunction<Figures, Machine> seconds, Consumer<Machine> trouble) {
         double calmBurst = calmBurst(NODES);
         var rig = new Rig(NODES);
         Machine slow = rig.node(1);
@@ -154,7 +156,7 @@ class TroubleTest {
         });
 
         assertSoftly(limits -> {
-            limits.assertThat(figures.relievedIn(slow)).as("relieved in").isLessThanOrEqualTo(5);
+            limits.assertThat(seconds.applyAsDouble(figures, slow)).as("relieved in").isLessThanOrEqualTo(5);
             limits.assertThat(figures.served(AFFECTED)).as("served").isGreaterThanOrEqualTo(0.9);
             limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
         });
