@@ -67,7 +67,8 @@ final class Rig {
                 if (request.key().contains(Keys.SHARDS) && request.key().contains("/log/")) {
                     String shard = request.key().split(Keys.SHARDS, 2)[1].split("/", 2)[0];
                     bucketsOfLogs.put(shard, store.bucketOf(request.key()));
-                    if (request.verb() == StoreRequest.Verb.PUT_IF_ABSENT && request.bytes().length > Load.BATCH_BYTES) {
+                    if (request.verb() == StoreRequest.Verb.PUT_IF_ABSENT
+                            && request.bytes().length > Load.BATCH_BYTES) {
                         figures.rowsLogged(shard, request.sender().name());
                     }
                 }

@@ -156,7 +156,9 @@ class TroubleTest {
         });
 
         assertSoftly(limits -> {
-            limits.assertThat(seconds.applyAsDouble(figures, slow)).as("relieved in").isLessThanOrEqualTo(5);
+            limits.assertThat(seconds.applyAsDouble(figures, slow))
+                    .as("relieved in")
+                    .isLessThanOrEqualTo(5);
             limits.assertThat(figures.served(AFFECTED)).as("served").isGreaterThanOrEqualTo(0.9);
             limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
         });
