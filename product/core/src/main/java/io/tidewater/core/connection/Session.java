@@ -1,5 +1,7 @@
 package io.tidewater.core.connection;
 
+import java.util.function.LongConsumer;
+
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -115,6 +117,11 @@ public final class Session {
         @Nullable
         CompletableFuture<Void> creditOver;
 
+        @Nullable
+        LongConsumer timer;
+
+        long beganNanos;
+
         Unanswered(int id) {
             this.id = id;
         }
@@ -128,6 +135,11 @@ public final class Session {
                     ended(Unanswered.this, outcome);
                 }
             });
+        }
+
+        @Override
+        public void timeWith(LongConsumer waits) {
+            timer = waits;
         }
 
         @Override
@@ -474,6 +486,7 @@ public final class Session {
 
     private void begin(Unanswered entry, Call<?> call) {
         entry.stage = Stage.RUNNING;
+ entry.beganNanos = heardNanos;
         appendedLast = call instanceof Call.Append;
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
@@ -496,6 +509,9 @@ public final class Session {
 
     private void answer(Unanswered entry, Reply reply) {
         drop(entry);
+        if (entry.timer != null && reply instanceof Reply.Appended) {
+            entry.timer.accept(sessions.loop.nanoTime() - entry.beganNanos);
+        }
         Company others = entry.company;
         if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
             pipe.write(new Frame.Answer(entry.id, reply));

@@ -322,7 +322,10 @@ public final class ShardLog {
         waitingBytes += bytes;
         hold(bytes);
         urgent += pace == Pace.NOW ? 1 : 0;
-        arrangeFlush();
+        // Nothing else brings a write forward, and an append is spared a look at the clock.
+        if (wakeUp == null || pace == Pace.NOW || waitingBytes >= FULL_BYTES) {
+            arrangeFlush();
+        }
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.tidewater.core.runtime;
 
+import java.util.function.LongConsumer;
+
 import io.tidewater.api.wire.Reply;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,6 +12,9 @@ public interface Sender {
 
     /** Whether it has stopped waiting. */
     boolean hasLeft();
+
+    /** Names who is told how many nanoseconds an append has waited, if it is acknowledged. Only a connection's sender keeps time. */
+    default void timeWith(LongConsumer waits) {}
 
     static Sender of(CompletableFuture<Reply> future) {
         return new Sender() {

@@ -1,5 +1,7 @@
 package io.tidewater.server.calls;
 
+import java.util.function.LongConsumer;
+
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway {
     private final Node node;
     private final Latencies latencies;
+ private final LongConsumer appendWaits;
     private final SharedDescribes describes = new SharedDescribes();
     private final Executor conversions;
     private volatile BiFunction<Requester, Call.ScanTable, Reply.Scanned> scans = (_, _) -> Reply.Scanned.tooLarge();
@@ -37,6 +40,7 @@ public final class Gateway {
         this.conversions = conversions;
         this.node = node;
         this.latencies = latencies;
+ this.appendWaits = latencies::recordAppend;
     }
 
     /** Scans make calls of their own, so what runs them is made after this. It may block. */
@@ -97,7 +101,8 @@ public final class Gateway {
                 if (relay != null && route != null) {
                     return () -> relay.pass(route, binding.position(), append, sender);
                 }
-                return node.prepare(binding, append, latencies.observeAppend(sender));
+                sender.timeWith(appendWaits);
+ return node.prepare(binding, append, sender);
             }
 
             @Override

@@ -54,7 +54,9 @@ public final class Latencies {
     /** Gives the same future back. */
     public <R extends Reply> CompletableFuture<R> observe(Call<?> call, long beganNanos, CompletableFuture<R> reply) {
         if (call instanceof Call.Append) {
-            reply.thenAccept(answer -> recordAppend(beganNanos, answer));
+            reply.thenAccept(answer -> {
+if (answer instanceof Reply.Appended) { recordAppend(clock.read() - beganNanos); }
+});
         } else if (call instanceof Call.Watch watch && watch.tablet() == 0 && watch.waitMillis() > 0) {
             var awaited = new Awaited(watch.tableId(), watch.generations());
             long firstNanos = Objects.requireNonNullElse(unfinished.getIfPresent(awaited), beganNanos);
@@ -67,27 +69,9 @@ public final class Latencies {
         return reply;
     }
 
-    /** For an append that has just come. Gives the sender to answer in place of this one. */
-    public Sender observeAppend(Sender sender) {
-        long beganNanos = clock.read();
-        return new Sender() {
-            @Override
-            public void answer(Reply reply) {
-                recordAppend(beganNanos, reply);
-                sender.answer(reply);
-            }
-
-            @Override
-            public boolean hasLeft() {
-                return sender.hasLeft();
-            }
-        };
-    }
-
-    private void recordAppend(long beganNanos, Reply reply) {
-        if (reply instanceof Reply.Appended) {
-            appends.observe((clock.read() - beganNanos) / 1e9);
-        }
+/** For an append that was acknowledged. */
+    public void recordAppend(long waitedNanos) {
+        appends.observe(waitedNanos / 1e9);
     }
 
     /** The checkpoint waits, in milliseconds, since the last call. */

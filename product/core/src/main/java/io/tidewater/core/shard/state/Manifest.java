@@ -44,7 +44,21 @@ public final class Manifest implements LogState {
     private static final int TOMBSTONE_BYTES = 128;
     private static final int TABLET_BYTES = 700;
 
-    private record Key(TableName table, int index) {}
+    /** Every record looks one up, and the generated methods are slow until the JVM has fully compiled them. */
+    private record Key(TableName table, int index) {
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return object instanceof Key other
+                    && index == other.index
+                    && table.name().equals(other.table.name())
+                    && table.namespace().equals(other.table.namespace());
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * (31 * table.namespace().hashCode() + table.name().hashCode()) + index;
+        }
+    }
 
     private final ShardId shard;
     private final long incarnation;
