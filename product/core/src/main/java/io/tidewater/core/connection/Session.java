@@ -1,7 +1,5 @@
 package io.tidewater.core.connection;
 
-import java.util.function.LongConsumer;
-
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -486,7 +485,7 @@ public final class Session {
 
     private void begin(Unanswered entry, Call<?> call) {
         entry.stage = Stage.RUNNING;
- entry.beganNanos = heardNanos;
+        entry.beganNanos = heardNanos;
         appendedLast = call instanceof Call.Append;
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }

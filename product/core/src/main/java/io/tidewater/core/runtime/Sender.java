@@ -1,9 +1,8 @@
 package io.tidewater.core.runtime;
 
-import java.util.function.LongConsumer;
-
 import io.tidewater.api.wire.Reply;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** Whoever waits for a call's reply. Appends are too many to have a future each. Any thread may use it. */
 public interface Sender {

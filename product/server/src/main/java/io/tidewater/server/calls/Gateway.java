@@ -1,7 +1,5 @@
 package io.tidewater.server.calls;
 
-import java.util.function.LongConsumer;
-
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -21,6 +19,7 @@ import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway {
     private final Node node;
     private final Latencies latencies;
- private final LongConsumer appendWaits;
+    private final LongConsumer appendWaits;
     private final SharedDescribes describes = new SharedDescribes();
     private final Executor conversions;
     private volatile BiFunction<Requester, Call.ScanTable, Reply.Scanned> scans = (_, _) -> Reply.Scanned.tooLarge();
@@ -40,7 +39,7 @@ public final class Gateway {
         this.conversions = conversions;
         this.node = node;
         this.latencies = latencies;
- this.appendWaits = latencies::recordAppend;
+        this.appendWaits = latencies::recordAppend;
     }
 
     /** Scans make calls of their own, so what runs them is made after this. It may block. */
@@ -102,7 +101,7 @@ public final class Gateway {
                     return () -> relay.pass(route, binding.position(), append, sender);
                 }
                 sender.timeWith(appendWaits);
- return node.prepare(binding, append, sender);
+                return node.prepare(binding, append, sender);
             }
 
             @Override

@@ -8,7 +8,6 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.runtime.Sender;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -55,8 +54,10 @@ public final class Latencies {
     public <R extends Reply> CompletableFuture<R> observe(Call<?> call, long beganNanos, CompletableFuture<R> reply) {
         if (call instanceof Call.Append) {
             reply.thenAccept(answer -> {
-if (answer instanceof Reply.Appended) { recordAppend(clock.read() - beganNanos); }
-});
+                if (answer instanceof Reply.Appended) {
+                    recordAppend(clock.read() - beganNanos);
+                }
+            });
         } else if (call instanceof Call.Watch watch && watch.tablet() == 0 && watch.waitMillis() > 0) {
             var awaited = new Awaited(watch.tableId(), watch.generations());
             long firstNanos = Objects.requireNonNullElse(unfinished.getIfPresent(awaited), beganNanos);
@@ -69,7 +70,7 @@ if (answer instanceof Reply.Appended) { recordAppend(clock.read() - beganNanos);
         return reply;
     }
 
-/** For an append that was acknowledged. */
+    /** For an append that was acknowledged. */
     public void recordAppend(long waitedNanos) {
         appends.observe(waitedNanos / 1e9);
     }
