@@ -21,6 +21,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.expressions import EqualTo, GreaterThanOrEqual, In, IsNull, LessThan
 from pyiceberg.manifest import ManifestEntryStatus
 from pyiceberg.table.snapshots import Snapshot
+from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 from tidewater import Client, Receipt
@@ -683,6 +684,20 @@ def after_removals(tw: Client) -> list[tuple[Receipt, list[int]]]:
 def test_removed_rows_are_gone(after_removals: list[tuple[Receipt, list[int]]], read: Reader) -> None:
     for receipt, ids in after_removals:
         assert sorted(read(receipt)["id"].to_pylist()) == sorted(receipt.to_arrow()["id"].to_pylist()) == ids
+
+
+def test_a_spark_stream_stops_at_a_removal_unless_told_to_skip_it(
+    after_removals: list[tuple[Receipt, list[int]]], spark: SparkSession
+) -> None:
+    def follow(skip: bool) -> list[int]:
+        source = spark.readStream.format("iceberg").option("streaming-skip-delete-snapshots", skip)
+        sink = source.load(f"tidewater.{after_removals[0][0].table}").writeStream.format("memory")
+        sink.queryName(f"removals_{skip}").trigger(once=True).start().awaitTermination()
+        return sorted(row.id for row in spark.table(f"removals_{skip}").collect())
+
+    with pytest.raises(StreamingQueryException, match="delete snapshot"):
+        follow(False)
+    assert follow(True) == [*range(9), 10]
 
 
 def test_followers_of_snapshots_miss_no_replacement(

@@ -15,6 +15,7 @@ import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
+import io.tidewater.core.port.Removal;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
 import java.time.Duration;
@@ -131,7 +132,7 @@ class DrawnChangesTest {
             case 2 -> unlessRefused(() -> table.alter(table.schema().widen(anyPath(random), Type.LONG)));
             case 3, 4 -> change(new DefinitionChange.RenameColumn(anyPath(random), pick(NAMES, random)));
             case 5 -> change(new DefinitionChange.DropColumn(anyPath(random)));
-            case 6 -> table.changeOwner();
+
             case 13 ->
                 change(new DefinitionChange.SortBy(random.ints(random.nextInt(3))
                         .mapToObj(n -> pick(table.schema().names(), random) + (n < 0 ? " desc" : ""))
@@ -141,6 +142,10 @@ class DrawnChangesTest {
                         .mapToObj(_ -> pick(TRANSFORMS, random)
                                 .formatted(pick(table.schema().names(), random)))
                         .toList()));
+            case 6 -> {
+                table.changeOwner();
+                deleteNulls(random);
+            }
             case 7, 8, 9 -> {
                 if (round != null) {
                     table.finish(round);
@@ -171,7 +176,8 @@ class DrawnChangesTest {
         assertThat(table.stock().table.spec().fields()).hasSameSizeAs(table.definition.partitionBy());
         for (int column = 0; column < table.schema().size() && !written.isEmpty(); column++) {
             Field field = table.schema().field(column);
-            if (pick(written, random).project(table.schema()).get(0, column) instanceof Number value) {
+            RowBatch any = pick(written, random).project(table.schema());
+            if (any.rowCount() > 0 && any.get(0, column) instanceof Number value) {
                 String where = field.name() + " = " + value;
                 Filter filter = Filter.parse(where, table.schema());
                 int rows = written.stream()
@@ -180,6 +186,15 @@ class DrawnChangesTest {
                         .sum();
                 assertThat(table.rows(where)).as(where).hasSize(rows);
             }
+        }
+    }
+
+    /** A table has one round at a time. */
+    private void deleteNulls(Random random) {
+        if (round == null) {
+            var doomed = new Filter.IsNull(pick(table.schema().fields(), random));
+            table.sift(Removal.of(doomed), true);
+            written.replaceAll(rows -> rows.select(new Filter.Not(doomed).matchingRows(rows.project(table.schema()))));
         }
     }
 

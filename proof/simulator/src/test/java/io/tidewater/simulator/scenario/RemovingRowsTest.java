@@ -4,12 +4,15 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.lake.ToyLake;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +117,33 @@ class RemovingRowsTest {
         assertThat(story.cluster.auditors().garbage()).isEmpty();
         assertThat(story.cluster.auditors().history().startOf(story.manifest().shard()))
                 .isGreaterThanOrEqualTo(end);
+    }
+
+    @Test
+    void aDeleteWaitsForABurstToPass() {
+        story.writeTo(0, 5);
+        story.checkpoint();
+        var finish = story.await(story.client.beginDelete(ORDERS, 0, Long.MAX_VALUE));
+        List<TableName> others = IntStream.range(0, 40)
+                .mapToObj(i -> new TableName("shop", "t" + i))
+                .toList();
+        story.await(Futures.all(others.stream()
+                .map(table -> story.client
+                        .createTable(table, 1)
+                        .thenCompose(_ -> story.client.open(table, "job"))
+                        .thenCompose(writer -> writer.append(1)))
+                .toList()));
+        var burst = story.hold(
+                Story.uploading(ToyLake.DATA_SUFFIX).and(request -> ToyLake.idsIn(request.bytes()).length == 1));
+        others.forEach(story.client::checkpoint);
+        story.pass(1);
+
+        CompletableFuture<Long> deleted = finish.get();
+        story.pass(3);
+
+        assertThat(deleted).isNotDone();
+        burst.lift();
+        assertThat(story.await(deleted)).isEqualTo(5);
     }
 
     @Test
