@@ -1,16 +1,15 @@
-"""Bringing one table back into a running cluster, and the commands for many tables."""
+"""Bringing one table back into a running cluster."""
+
+import threading
 
 import pyarrow as pa
-import pytest
 import tidewater
 
-from harness import Cluster, wait_until
+from frail import FrailCluster, StoreRequest, behave
+from harness import wait_until
 
-
-@pytest.fixture
-def client(cluster: Cluster):
-    with tidewater.connect(cluster.env["TIDEWATER_URL"]) as connected:
-        yield connected
+TABLE, VAULT = "back.clicks", "s3://lake/vault"
+RESTORE = ("restore", "--from", VAULT, "--table", TABLE)
 
 
 def rows_of(client: tidewater.Client, table: str) -> list[dict]:
@@ -34,58 +33,53 @@ def fill(client: tidewater.Client, table: str) -> None:
         out.commit("monday")
 
 
-def test_a_dropped_table_comes_back_and_its_jobs_resume(cluster: Cluster, client: tidewater.Client):
-    table, vault = "back.clicks", cluster.env["TIDEWATER_STORE"] + "-vault"
-    fill(client, table)
-    rows, streams, (nightly,) = rows_of(client, table), client.list_streams(table), client.list_transactions(table)
-    cluster.run("backup", "--to", vault)
-    restore = ("restore", "--from", vault, "--table", table)
-    assert b"already exists" in cluster.run(*restore, expect=1).stderr
-    assert b"has no table" in cluster.run("restore", "--from", vault, "--table", "back.typo", expect=1).stderr
-    client.drop_table(table)
+def kill_a_restore_amid_its_rows(frail: FrailCluster) -> None:
+    arrived, released = threading.Event(), threading.Event()
 
-    assert cluster.json(*restore)["rows"] == 19
+    def hold(request: StoreRequest) -> None:
+        if "/vault/" in request.path and request.path.endswith(".parquet"):
+            arrived.set()
+            released.wait()
 
-    assert (rows_of(client, table), client.list_streams(table)) == (rows, streams)
-    assert cluster.read_through_catalog(table).sort_by("id").to_pylist() == rows
-    assert nightly in client.list_transactions(table)
-    with client.stream(table, "job-5") as stream, client.transaction(table, "nightly") as out:
-        assert (stream.cursor, out.cursor) == ("at-5", "monday")
-        stream.append([{"id": 53}])
-        out.commit("tuesday")
-    cluster.run(*restore)
-    assert client.scan(table).count() == 20
-
-
-def test_a_restore_that_is_killed_shows_no_row_and_can_be_run_again(cluster: Cluster, client: tidewater.Client):
-    fill(client, "live.clicks")
-    # The limit holds the commit back, however quick the command is.
-    cluster.run("table", "create", "held.other", "--like", "live.clicks", "--if-not-exists")
-    cluster.run("namespace", "limit", "held", "--rows-per-second", "1", "--bytes-per-second", "1MiB")
-    restore = ("restore", "--from", cluster.env["TIDEWATER_STORE"], "--table", "live.clicks", "--as", "held.clicks")
-    client.create_table("held.clicks", {"id": "int64"})
-    with client.stream("held.clicks", "debt") as stream:
-        stream.append([{"id": 0}] * 10_000)
-    client.drop_table("held.clicks")
-
-    with cluster.spawn(*restore) as first:
+    frail.proxy.mischief = hold
+    with frail.spawn(*RESTORE, "--as", "other.clicks") as process:
         try:
-            wait_until(lambda: "held.clicks" in client.list_tables("held"), "the table is made")
-            wait_until(lambda: len(client.list_streams("held.clicks")) == 6, "its streams are there")
+            wait_until(arrived.is_set, "the restore reads a data file")
         finally:
-            first.kill()
-    assert client.scan("held.clicks").count() == 0
-    # As a second run does first, which fences a commit that is still on its way.
-    (run,) = [each.name for each in client.list_transactions("held.clicks") if each.name.startswith("restore-")]
-    client.transaction("held.clicks", run)
-    cluster.run("namespace", "limit", "held", "--off")
-    with client.stream("live.clicks", "job-0") as stream:
-        stream.append([{"id": 99}], cursor="later")
+            process.kill()
+            process.wait()
+            frail.proxy.mischief = behave
+            released.set()
 
-    cluster.run(*restore)
 
-    assert rows_of(client, "held.clicks") == rows_of(client, "live.clicks")
-    assert client.list_streams("held.clicks") == client.list_streams("live.clicks")
-    assert b"already exists" in cluster.run(*restore, expect=1).stderr
-    assert cluster.run("checkpoint", "--namespace", "held").stdout.count(b"readable until") == 2
-    assert cluster.json("table", "describe", "held.clicks")["stats"]["rows"] == 20
+def test_a_table_comes_back_whole_or_not_at_all_and_its_jobs_resume(frail: FrailCluster):
+    frail.start_nodes()
+    with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+        fill(client, TABLE)
+        frail.run("backup", "--to", VAULT)
+        kill_a_restore_amid_its_rows(frail)
+        assert client.scan("other.clicks").count() == 0
+
+        with client.stream(TABLE, "job-0") as stream:
+            stream.append([{"id": 99}], cursor="later")
+        frail.run("backup", "--to", VAULT)
+        rows, streams, (nightly,) = rows_of(client, TABLE), client.list_streams(TABLE), client.list_transactions(TABLE)
+        assert b"already exists" in frail.run(*RESTORE, expect=1).stderr
+        assert b"has no table" in frail.run("restore", "--from", VAULT, "--table", "back.typo", expect=1).stderr
+        client.drop_table(TABLE)
+
+        for name, flags in [("other.clicks", ["--as", "other.clicks"]), (TABLE, [])]:
+            assert frail.json(*RESTORE, *flags)["rows"] == 20
+            assert (rows_of(client, name), client.list_streams(name)) == (rows, streams)
+            assert frail.read_through_catalog(name).sort_by("id").to_pylist() == rows
+            assert nightly in client.list_transactions(name)
+
+        with client.stream(TABLE, "job-5") as stream, client.transaction(TABLE, "nightly") as out:
+            assert (stream.cursor, out.cursor) == ("at-5", "monday")
+            stream.append([{"id": 53}])
+            out.commit("tuesday")
+        frail.run(*RESTORE)
+        assert client.scan(TABLE).count() == 21
+
+    frail.run("table", "create", "back.twin", "--like", TABLE, "--if-not-exists")
+    assert frail.run("checkpoint", "--namespace", "back").stdout.count(b"readable until") == 2

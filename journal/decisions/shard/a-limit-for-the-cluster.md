@@ -28,3 +28,6 @@ With that guard taken out, the three simulated nodes still moved nothing, so no 
 A node learns the limits from its own shards, so one that has never had a shard still times them. And status would have paged for a stall.
 
 `RateLimitTest` holds the result in the simulator: within a tenth of the limit, for one table and for twelve over six shards.
+
+One run of two real nodes on two cores, with Python writers that never paused and limits of 50,000 rows a second, stored 50,257 in a namespace of one table and 50,056 in one of twenty,
+over 35 s. Shares are even among shards and not among tables: those seen had from 1,500 to 6,200 rows a second.

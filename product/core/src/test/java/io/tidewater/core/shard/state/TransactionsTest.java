@@ -6,6 +6,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
@@ -53,6 +54,23 @@ class TransactionsTest {
         assertRefused(commit(1, 1, "a", 0), ErrorCode.COMMIT_CONFLICT);
         assertRefused(commit(1, 3, "c", 7), ErrorCode.COMMIT_CONFLICT);
         assertThat(home().generations().unmerged()).extracting(Generation::rows).containsExactly(1L);
+    }
+
+    @Test
+    void aRestoreMovesNoNameBackAndTouchesNoneThatIsInUse() {
+        assertThat(log(adoption("restored", 5, 2))).isEqualTo(Outcome.DONE);
+        assertThat(log(adoption("restored", 7, 3))).isEqualTo(Outcome.DONE);
+
+        assertRefused(adoption("restored", 5, 3), ErrorCode.STREAM_FENCED);
+        assertRefused(adoption("restored", 8, 2), ErrorCode.STREAM_FENCED);
+        assertRefused(adoption("job", 8, 4), ErrorCode.STREAM_FENCED);
+        log(new LogRecord.Open(HOME, "restored", "writer", 0));
+        assertRefused(adoption("restored", 8, 4), ErrorCode.STREAM_FENCED);
+
+        assertThat(home().streams().states())
+                .extracting(StreamState::nextOffset)
+                .containsExactly(7L);
+        assertThat(home().transactions().named("restored").commits()).isEqualTo(3);
     }
 
     @Test
@@ -201,6 +219,13 @@ class TransactionsTest {
                 new byte[] {1},
                 hash == 0 ? null : new SavedDigest(hash, hash, hash),
                 true);
+    }
+
+    private static LogRecord adoption(String name, long offset, long commits) {
+        return new LogRecord.Adopted(
+                HOME,
+                List.of(new LogRecord.AdoptedStream(name, offset, null, 0)),
+                List.of(new LogRecord.AdoptedTransaction(name, commits, 0, null, false)));
     }
 
     private static StagedBatch batch(int index, String listKey) {
