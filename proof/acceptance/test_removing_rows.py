@@ -117,7 +117,7 @@ def test_drawn_changes_outlive_killed_nodes_and_a_restore(frail: FrailCluster) -
         assert tw.delete(ORDERS, "id >= 0").rows == len(left)
 
 
-def test_the_last_copy_leaves_an_idle_table(frail: FrailCluster) -> None:
+def test_the_last_copy_leaves_an_idle_table_and_damage_fails_a_delete(frail: FrailCluster) -> None:
     """Random bytes survive compression as they are."""
     secret = random.Random(1).randbytes(4000)
     frail.start_nodes(
@@ -142,3 +142,9 @@ def test_the_last_copy_leaves_an_idle_table(frail: FrailCluster) -> None:
 
         wait_until(lambda: not copies(), "the last copy to go")
         assert frail.read_through_catalog(ORDERS).to_pylist() == [{"customer": b"bob"}]
+
+        (key,) = frail.keys("parquet$")
+        frail.on_object("PUT", key, b"damaged")
+        with pytest.raises(tidewater.TidewaterError, match=key) as refusal:
+            tw.delete(ORDERS, "customer in (X'626f62', X'6379')")
+        assert refusal.value.code == "corrupt"

@@ -43,6 +43,7 @@ Each side of a split decodes the file by itself. Decoding once would be quicker,
 | --- | --- |
 | With two open cuts, the publisher took a tablet's later merge and left out the two before it | the simulator, seed 115 |
 | `verify` reported every table that had had a delete, since it held fewer rows than were acknowledged. Summaries now count the removed rows | the acceptance test |
+| A slow round took a version that had been replaced and deleted for a damaged one. Damage now counts only if two rounds in a row meet it | the simulator |
 | A version's snapshots shared one time. The manual's Spark recipe finds the newest by time, and could have begun from the middle of a replacement | reading the recipe |
 | The PyIceberg recipe would have taken a replaced day twice, in silence. The `append` is now marked | the same |
 

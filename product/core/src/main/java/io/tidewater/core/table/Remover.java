@@ -1,5 +1,6 @@
 package io.tidewater.core.table;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.lease.Workers;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +144,11 @@ final class Remover {
                 })
                 .exceptionally(failure -> {
                     TidewaterException cause = TidewaterException.from(failure);
-                    if (cause.code().retryable()) {
+                    // A version can be replaced and deleted while it is read, so damage counts only if the next round
+                    // meets it too.
+                    boolean mayPass =
+                            cause.code() == ErrorCode.CORRUPT && !Objects.equals(job.cause, cause.getMessage());
+                    if (cause.code().retryable() || mayPass) {
                         job.cause = cause.getMessage();
                         throw cause;
                     }

@@ -10,8 +10,10 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.StoreRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -143,6 +145,27 @@ class RemovingRowsTest {
 
         assertThat(deleted).isNotDone();
         burst.lift();
+        assertThat(story.await(deleted)).isEqualTo(5);
+    }
+
+    @Test
+    void aVersionThatGoesWhileARoundReadsItIsNoDamage() {
+        story.writeTo(0, 5);
+        story.checkpoint();
+        String version = story.tablet(0).home().base().metadataKey();
+        var reads = new AtomicInteger();
+        var finish = story.await(story.client.beginDelete(ORDERS, 0, Long.MAX_VALUE));
+        var slow = story.hold(request -> request.key().equals(version) && reads.getAndIncrement() == 0);
+        CompletableFuture<Long> deleted = finish.get();
+        story.untilHit(slow);
+
+        story.writeTo(0, 1);
+        story.checkpoint();
+        var again = story.hold(request -> request.key().equals(version) && request.verb() == StoreRequest.Verb.GET);
+        story.until(() -> !story.cluster.store().objects().containsKey(version));
+        slow.lift();
+        again.lift();
+
         assertThat(story.await(deleted)).isEqualTo(5);
     }
 
