@@ -187,7 +187,11 @@ def test_a_backup_under_load_and_kills_restores_exactly_at_another_endpoint(
             frail.run("shard", "split", "000", "--yes")
             kill_at(frail, "/index/", *backup, on=elsewhere)
             client.drop_table("is.dropped")
-            client.add_column("by.job", "later", "long")
+            client.add_column("by.job", "sooner", "long")
+            client.partition_by("by.job", ["bucket(2, job)"])
+            client.sort_by("by.job", ["sooner"])
+            client.rename_column("by.job", "sooner", "later")
+            client.gain_columns("by.job")
             wait_until(lambda: len(acknowledged) == len(work) - 1, "every job to write")
             owed = dict(acknowledged)
             frail.nodes[1].kill()
@@ -220,6 +224,8 @@ def test_a_backup_under_load_and_kills_restores_exactly_at_another_endpoint(
         assert sum(count.total() for count in counts.values()) == report["rows"]
         assert all(counts[table][job] >= rows for (table, job), rows in owed.items())
         assert "later" in client.scan("by.job").to_arrow().column_names
+        by_job = client.describe_table("by.job")
+        assert (by_job.partition_by, by_job.sort_by, by_job.gains_columns) == (["bucket(2, job)"], ["later"], True)
         for table in jobs:
             assert client.describe_table(table).id != old_ids[table]
             with client.stream(table, jobs[table][0]) as stream:

@@ -3,6 +3,8 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
+import java.util.function.Predicate;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -90,6 +92,22 @@ class DrawnChangesTest {
     }
 
     @Test
+void droppedValuesLeaveAnIdleTable() {
+table = new TestTable("id int, secret string");
+table.append(Rows.of(table.schema(), 1, row -> List.of(row, "hunter2")));
+Predicate<byte[]> tells = bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("hunter2");
+table.change(new DefinitionChange.DropColumn("secret"));
+table.maintain();
+assertThat(table.store.objects.values()).anyMatch(tells);
+
+table.nowMillis = table.base.purgeAtMillis();
+table.finish(table.startRewrite());
+
+assertThat(table.store.objects.values()).noneMatch(tells);
+assertThat(table.stock().rows()).hasSize(1);
+}
+
+@Test
     void aHundredColumnsThatAreGainedInADayRewriteOldRowsFourTimes() {
         table.append(Rows.edges(table.schema(), 50, new Random(1)));
         table.change(new DefinitionChange.GainColumns(true));
@@ -126,7 +144,7 @@ class DrawnChangesTest {
 
     private void act(Random random) {
         String path = pick(PLACES, random) + pick(NAMES, random);
-        switch (random.nextInt(18)) {
+        switch (random.nextInt(19)) {
             case 0, 1 ->
                 unlessRefused(() -> table.alter(table.schema().addColumn(path, Type.parse(pick(TYPES, random)))));
             case 2 -> unlessRefused(() -> table.alter(table.schema().widen(anyPath(random), Type.LONG)));

@@ -2,6 +2,8 @@ package io.tidewater.lake.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.tidewater.lake.compat.FieldChange;
+import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -41,8 +43,18 @@ public record PreparedRewrite(
         implements Rewrite {
     /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
     public Version finish(Commit commit, TableDefinition table) {
+return finish(commit, table, () -> {});
+}
+
+/** The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was dropped. */
+public Version finish(Commit commit, TableDefinition table, Runnable afterDroppedValues) {
         List<Manifest> kept = keptOf(commit);
-        return commit.finish(!applyTo(commit, table)
+        boolean applied = applyTo(commit, table);
+int dropped = FieldChange.lastIn(table, change -> change.to() == null);
+if (applied && dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)) {
+afterDroppedValues.run();
+}
+return commit.finish(!applied
                 || more
                 || Policy.isDue(table, kept, 0)
                 || Policy.hasWorkLeft(table, commit.manifests()));
