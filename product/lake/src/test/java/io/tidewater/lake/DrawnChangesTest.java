@@ -3,8 +3,6 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.charset.StandardCharsets;
-import java.util.function.Predicate;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -20,12 +18,14 @@ import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Removal;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,22 +92,22 @@ class DrawnChangesTest {
     }
 
     @Test
-void droppedValuesLeaveAnIdleTable() {
-table = new TestTable("id int, secret string");
-table.append(Rows.of(table.schema(), 1, row -> List.of(row, "hunter2")));
-Predicate<byte[]> tells = bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("hunter2");
-table.change(new DefinitionChange.DropColumn("secret"));
-table.maintain();
-assertThat(table.store.objects.values()).anyMatch(tells);
+    void droppedValuesLeaveAnIdleTable() {
+        table = new TestTable("id int, secret string");
+        table.append(Rows.of(table.schema(), 1, row -> List.of(row, "hunter2")));
+        Predicate<byte[]> tells = bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("hunter2");
+        table.change(new DefinitionChange.DropColumn("secret"));
+        table.maintain();
+        assertThat(table.store.objects.values()).anyMatch(tells);
 
-table.nowMillis = table.base.purgeAtMillis();
-table.finish(table.startRewrite());
+        table.nowMillis = table.base.purgeAtMillis();
+        table.finish(table.startRewrite());
 
-assertThat(table.store.objects.values()).noneMatch(tells);
-assertThat(table.stock().rows()).hasSize(1);
-}
+        assertThat(table.store.objects.values()).noneMatch(tells);
+        assertThat(table.stock().rows()).hasSize(1);
+    }
 
-@Test
+    @Test
     void aHundredColumnsThatAreGainedInADayRewriteOldRowsFourTimes() {
         table.append(Rows.edges(table.schema(), 50, new Random(1)));
         table.change(new DefinitionChange.GainColumns(true));

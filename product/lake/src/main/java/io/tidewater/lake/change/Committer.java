@@ -88,7 +88,12 @@ public final class Committer {
                         table,
                         keyPrefix,
                         nowMillis,
-                        commit -> ((PreparedRewrite) rewrite).finish(commit, table, () -> commit.changeProperties(properties -> history.purgingBefore(commit.sequence(), properties, nowMillis))));
+                        commit -> ((PreparedRewrite) rewrite)
+                                .finish(
+                                        commit,
+                                        table,
+                                        () -> commit.changeProperties(properties ->
+                                                history.purgingBefore(commit.sequence(), properties, nowMillis))));
             case TableChange.Remove remove ->
                 commits.after(
                         parent,

@@ -45,9 +45,9 @@ public record ListedStatistics(
         // Spark and Polars put NaN above every number, yet their planners skip a file of only NaNs for x > 5.
         listed.nanCounts.entrySet().removeIf(count -> count.getValue().equals(values.get(count.getKey())));
         // A dropped column's bounds are among its values.
-listed.lowerBounds.keySet().removeIf(id -> schema.findType(id) == null);
-listed.upperBounds.keySet().removeIf(id -> schema.findType(id) == null);
-listed.lowerBounds.replaceAll((id, bound) -> widened(schema.findType(id), bound));
+        listed.lowerBounds.keySet().removeIf(id -> schema.findType(id) == null);
+        listed.upperBounds.keySet().removeIf(id -> schema.findType(id) == null);
+        listed.lowerBounds.replaceAll((id, bound) -> widened(schema.findType(id), bound));
         listed.upperBounds.replaceAll((id, bound) -> widened(schema.findType(id), bound));
         // Polars prunes only by top-level columns.
         for (Types.NestedField column : schema.columns()) {

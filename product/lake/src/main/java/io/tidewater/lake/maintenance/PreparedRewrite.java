@@ -2,8 +2,6 @@ package io.tidewater.lake.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.tidewater.lake.compat.FieldChange;
-import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -12,6 +10,8 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.commit.Commit;
+import io.tidewater.lake.compat.FieldChange;
+import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Summary.Amount;
@@ -43,21 +43,19 @@ public record PreparedRewrite(
         implements Rewrite {
     /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
     public Version finish(Commit commit, TableDefinition table) {
-return finish(commit, table, () -> {});
-}
+        return finish(commit, table, () -> {});
+    }
 
-/** The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was dropped. */
-public Version finish(Commit commit, TableDefinition table, Runnable afterDroppedValues) {
+    /** The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was dropped. */
+    public Version finish(Commit commit, TableDefinition table, Runnable afterDroppedValues) {
         List<Manifest> kept = keptOf(commit);
         boolean applied = applyTo(commit, table);
-int dropped = FieldChange.lastIn(table, change -> change.to() == null);
-if (applied && dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)) {
-afterDroppedValues.run();
-}
-return commit.finish(!applied
-                || more
-                || Policy.isDue(table, kept, 0)
-                || Policy.hasWorkLeft(table, commit.manifests()));
+        int dropped = FieldChange.lastIn(table, change -> change.to() == null);
+        if (applied && dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)) {
+            afterDroppedValues.run();
+        }
+        return commit.finish(
+                !applied || more || Policy.isDue(table, kept, 0) || Policy.hasWorkLeft(table, commit.manifests()));
     }
 
     private List<Manifest> keptOf(Commit commit) {
