@@ -141,6 +141,6 @@ public final class Relay {
 
     /** Whether a healthy owner answers within one write of its log. */
     private static boolean isPrompt(Call<?> call) {
-        return call instanceof Call.OpenStream || call instanceof Call.Seal;
+        return call instanceof Call.OpenStream || (call instanceof Call.Seal seal && !seal.trigger());
     }
 }

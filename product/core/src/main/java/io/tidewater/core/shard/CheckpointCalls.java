@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
 final class CheckpointCalls {
+    /** Enough for a pass in a burst. No more, since a job whose node fails meanwhile has no ticket, and must seal again. */
+    private static final Duration RECEIPT_WAIT = Duration.ofSeconds(1);
+
 
     private final ShardContext context;
     private final Lookup lookup;
@@ -73,18 +76,40 @@ final class CheckpointCalls {
             }
             return lookup.expected(
                             new TabletRef(call.table(), sealed.tableId(), call.tablet()), tablet -> !tablet.hasIntent())
-                    .thenApply(tablet -> {
-                        if (call.trigger()) {
-                            merger.trigger(tablet);
+                    .thenCompose(tablet -> {
+                        if (!call.trigger()) {
+                            return Futures.completed(replyTo(sealed, tablet));
                         }
-                        return new Reply.Sealed(
-                                sealed.tableId(),
-                                sealed.tablets(),
-                                tablet.numbering().shown(sealed.generation()),
-                                tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
-                                tablet.isHome() ? context.manifest().origin() : null);
+                        merger.trigger(tablet);
+                        return sealed.tablets() == 1
+                                ? onceMerged(sealed, tablet)
+                                : Futures.completed(replyTo(sealed, tablet));
                     });
         });
+    }
+
+    /**
+     * Holds a seal's reply briefly, so that its receipt covers it. That spares the job a watch, and the log the write that
+     * would prove the watch (rule R6). Whatever else happens, the ticket is given as it stood when the seal was logged.
+     */
+    private CompletableFuture<Reply> onceMerged(Outcome.Sealed sealed, Tablet tablet) {
+        Reply ticket = replyTo(sealed, tablet);
+        List<Long> generations = List.of(sealed.generation());
+        CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
+        waits.watching(tablet, () -> isPublished(tablet, generations), woken);
+        return context.env()
+                .loop()
+                .cancelAfter(RECEIPT_WAIT, woken)
+                .handle((_, failure) -> failure == null && !tablet.isDropped() ? replyTo(sealed, tablet) : ticket);
+    }
+
+    private Reply replyTo(Outcome.Sealed sealed, Tablet tablet) {
+        return new Reply.Sealed(
+                sealed.tableId(),
+                sealed.tablets(),
+                tablet.numbering().shown(sealed.generation()),
+                tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
+                tablet.isHome() ? context.manifest().origin() : null);
     }
 
     CompletableFuture<Reply> compact(Call.Compact call) {
