@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 /** Appends to a hundred new tables, and has a job for each checkpoint it and read it, all at once and over and over. */
 final class PracticeBursts {
     private static final int TABLES = 100;
-    private static final int BATCHES = 3;
+    private static final int BATCHES = 2;
+private static final int BURSTS_A_READ = 5;
     private static final int ROWS = 40;
     private static final Schema SCHEMA = Schema.parse(
             "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
@@ -51,19 +52,23 @@ final class PracticeBursts {
                     RowBatch rows = someRows();
                     writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
                 }
-                List<CompletableFuture<Long>> reads = tables.stream()
-                        .map(table -> CompletableFuture.supplyAsync(() -> checkpointAndRead(table), jobs))
+                boolean reads = (bursts - 1 - burst) % BURSTS_A_READ == 0;
+List<CompletableFuture<Long>> ended = tables.stream()
+                        .map(table -> CompletableFuture.supplyAsync(() -> runJob(table, reads), jobs))
                         .toList();
-                read = reads.stream().mapToLong(client::await).sum();
+                read = ended.stream().mapToLong(client::await).sum();
             }
             return read;
         }
     }
 
-    private long checkpointAndRead(String table) {
+    private long runJob(String table, boolean reads) {
         try (Tidewater job = clients.get()) {
             job.checkpoint(table);
-            long rows = 0;
+if (!reads) {
+return 0;
+}
+long rows = 0;
             try (Scan scan = job.scan(table, ScanRequest.all().withBaseOnly(true))) {
                 for (RowBatch batch : scan) {
                     rows += batch.rowCount();

@@ -29,7 +29,9 @@ final class WarmUp implements AutoCloseable {
     /** A cluster with fewer can get no large burst, and its nodes are spared the cost. */
     private static final int LEAST_TABLETS = 1000;
 
-    private static final int BURSTS = 5;
+    /** The JVM first considers optimizing a method at its 2,048th call. */
+    private static final int BURSTS = 21;
+
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(2);
 
     private final Thread thread;

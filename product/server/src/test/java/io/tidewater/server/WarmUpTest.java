@@ -16,7 +16,7 @@ class WarmUpTest {
 
         long rows = WarmUp.play(Optional.of(tokens), dir.resolve("scratch"), 2);
 
-        assertThat(rows).isEqualTo(100 * 2 * 3 * 40);
+        assertThat(rows).isEqualTo(100 * 2 * 2 * 40);
         assertThat(dir.resolve("scratch/packs")).isDirectoryNotContaining("glob:**.pack");
     }
 }
