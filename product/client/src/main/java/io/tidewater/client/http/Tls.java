@@ -1,5 +1,6 @@
 package io.tidewater.client.http;
 
+import java.io.BufferedInputStream;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
@@ -54,7 +55,7 @@ final class Tls {
             usual.init((KeyStore) null);
             var all = new ArrayList<>(List.of(((X509TrustManager) usual.getTrustManagers()[0]).getAcceptedIssuers()));
             for (Path file : files) {
-                try (InputStream in = Files.newInputStream(file)) {
+                try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
                     CertificateFactory.getInstance("X.509")
                             .generateCertificates(in)
                             .forEach(each -> all.add((X509Certificate) each));

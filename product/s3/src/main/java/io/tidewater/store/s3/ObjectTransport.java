@@ -1,5 +1,6 @@
 package io.tidewater.store.s3;
 
+import java.io.BufferedInputStream;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
@@ -216,7 +217,7 @@ final class ObjectTransport implements AutoCloseable {
         var own = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         own.init((KeyStore) null);
         var all = new ArrayList<>(List.of(((X509TrustManager) own.getTrustManagers()[0]).getAcceptedIssuers()));
-        try (InputStream pem = Files.newInputStream(bundle)) {
+        try (InputStream pem = new BufferedInputStream(Files.newInputStream(bundle))) {
             CertificateFactory.getInstance("X.509")
                     .generateCertificates(pem)
                     .forEach(each -> all.add((X509Certificate) each));
