@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class PracticeBursts {
     private static final int TABLES = 100;
     private static final int BATCHES = 2;
-private static final int BURSTS_A_READ = 5;
+    private static final int BURSTS_A_READ = 5;
     private static final int ROWS = 40;
     private static final Schema SCHEMA = Schema.parse(
             "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
@@ -53,7 +53,7 @@ private static final int BURSTS_A_READ = 5;
                     writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
                 }
                 boolean reads = (bursts - 1 - burst) % BURSTS_A_READ == 0;
-List<CompletableFuture<Long>> ended = tables.stream()
+                List<CompletableFuture<Long>> ended = tables.stream()
                         .map(table -> CompletableFuture.supplyAsync(() -> runJob(table, reads), jobs))
                         .toList();
                 read = ended.stream().mapToLong(client::await).sum();
@@ -65,10 +65,10 @@ List<CompletableFuture<Long>> ended = tables.stream()
     private long runJob(String table, boolean reads) {
         try (Tidewater job = clients.get()) {
             job.checkpoint(table);
-if (!reads) {
-return 0;
-}
-long rows = 0;
+            if (!reads) {
+                return 0;
+            }
+            long rows = 0;
             try (Scan scan = job.scan(table, ScanRequest.all().withBaseOnly(true))) {
                 for (RowBatch batch : scan) {
                     rows += batch.rowCount();

@@ -1,6 +1,5 @@
 package io.tidewater.client.http;
 
-import java.io.BufferedInputStream;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
@@ -9,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.link.Dialer;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -31,7 +31,6 @@ final class CheckpointCalls {
     /** Enough for a pass in a burst. No more, since a job whose node fails meanwhile has no ticket, and must seal again. */
     private static final Duration RECEIPT_WAIT = Duration.ofSeconds(1);
 
-
     private final ShardContext context;
     private final Lookup lookup;
     private final Views views;

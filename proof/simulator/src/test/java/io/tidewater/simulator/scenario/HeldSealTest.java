@@ -1,12 +1,12 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.core.runtime.Counters.Count;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.lake.ToyLake;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
