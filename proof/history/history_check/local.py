@@ -71,6 +71,7 @@ def main() -> int:
             load_in(options, merges_soon=quick),
             until_stopped=bool(options.every_fault),
             batch_jobs=not options.upgrade_from,
+            prunes=not old_build,
         )
         try:
             with recording_crowds(recorder) if options.busy_machine else nullcontext():

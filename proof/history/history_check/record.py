@@ -85,8 +85,12 @@ class Recorder:
     def add_span(self, kind: str, began: float, ended: float, request: Json) -> None:
         """For what happened elsewhere, at these times of the wall clock."""
         shift = self.now() - time.time()
+        self.write(Event(kind, began + shift, ended + shift, request))
+
+    def write(self, event: Event) -> None:
         with self._lock:
-            self._file.write(_line(Event(kind, began + shift, ended + shift, request)))
+            if not self._file.closed:
+                self._file.write(_line(event))
 
     def close(self) -> None:
         unanswered = {"result": NO_REPLY, "message": "still open at the end"}

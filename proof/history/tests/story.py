@@ -16,6 +16,19 @@ DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
 OUTPUT = {"table": "web.visits", "table_id": "visits-id"}
 SMALL, STAGED, OUSTED = [6, 1, 1, 66], [7, 4, 4, 77], [8, 2, 2, 88]
+PRUNED = {"table": "shop.orders", "table_id": "orders-id"}
+# The field 6 is renamed, the field 7 is dropped, and then its name is used again.
+FIELDS = [{"a": 6, "b": 7}, {"c": 6, "b": 7}, {"c": 6}, {"c": 6, "b": 8}]
+
+
+def survey(*ids: int, fields: dict[str, int] = FIELDS[0]) -> Json:
+    return {"result": "survey", "groups": [{"fields": fields, "ids": list(ids)}]}
+
+
+def with_fields(*schemas: dict[str, int]) -> Json:
+    nest = {"id": 5, "name": "nest", "type": {"fields": []}}
+    listed = [{"fields": [nest, *({"id": field, "name": name} for name, field in each.items())]} for each in schemas]
+    return {"result": "table", "definition": {"id": PRUNED["table_id"], "schemas": listed}}
 
 
 def rows(*batches: list[int]) -> Json:
@@ -65,6 +78,8 @@ class Story(dict[str, Event]):
         self._change_owner_and_schema()
         self._drop_a_table()
         self._run_batch_jobs()
+        self._remove_rows()
+        self._change_columns()
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
         self._add("retried", "retried", {"op": "seal"})
@@ -156,6 +171,52 @@ class Story(dict[str, Event]):
         shown["snapshots"][0].update(rows=1, added_rows=1)
         shown["snapshots"][1].update(added_rows=4, added="", totals="0:1")
         self._add("output look-up", "lookup", {"table": OUTPUT["table"], "fresh": False, "whole": True}, shown)
+
+    def _remove_rows(self) -> None:
+        """A row's tag is its id's last digit. The delete fits 11 and 21, and the replacement 12, 32 and 42."""
+        self._add("create the orders", "create_table", PRUNED, {"result": "table"})
+        self._put("first rows", 11, 12, 13)
+        self._survey("whole receipt", survey(11, 12, 13), position="1")
+        ones, twos = ({"tag": tag, "first": 0, "last": 99} for tag in (1, 2))
+        self._add("dry run", "dry_run", PRUNED | {"picked": ones}, {"result": "deleted", "rows": 1})
+        self._add("delete", "delete", PRUNED | {"picked": ones}, {"result": "deleted", "rows": 1})
+        self._put("rows beside the delete", 21)
+        self["delete"].reply["began"] = self["delete"].done
+        self["delete"].done = self["rows beside the delete"].done + 0.1
+        self._survey("after the delete", survey(12, 13, 21))
+        self._survey("pruned receipt", survey(12, 13, 21) | self._since("whole receipt", survey(21)), position="2")
+        self._put("replacement", 32, picked=twos)
+        self._survey("beside the replacement", survey(13, 21, 32))
+        self["replacement"].done = self["beside the replacement"].done + 0.1
+        self._put("rows after the replacement", 42)
+        told = self._since("pruned receipt", error("rows_replaced"))
+        self._survey("replaced receipt", survey(13, 21, 32, 42) | told, position="3")
+        self._add("tally", "tally", PRUNED, {"result": "count", "rows": 4})
+        self._add("abandoned delete", "delete", PRUNED | {"picked": ones}, {"result": "no_reply"})
+        self._survey("after the abandoned delete", survey(13, 32, 42))
+
+    def _change_columns(self) -> None:
+        for index, (name, change) in enumerate(
+            [("rename", {"column": "a", "to": "c"}), ("drop a column", {"column": "b"})]
+        ):
+            request = PRUNED | {"from_schema_id": index, "change": change}
+            self._add(name, "change_table", request, with_fields(*FIELDS[: index + 2]))
+        self._put("rows under old names", 53)
+        self._add("no name is used again", "describe_table", {"table": PRUNED["table"]}, with_fields(*FIELDS[:3]))
+        self._add("a name is used again", "describe_table", {"table": PRUNED["table"]}, with_fields(*FIELDS))
+        self._put("rows under a reused name", 63)
+        self["rows under a reused name"].reply = error("schema_conflict")
+        self._survey("last survey", survey(13, 32, 42, 53, fields={"c": 6}))
+
+    def _put(self, name: str, *ids: int, picked: Json | None = None) -> None:
+        sent = [{"id": each, "tag": each % 10, "at": None} for each in ids]
+        self._add(name, "put", PRUNED | {"rows": sent, "schema_id": 0, "picked": picked}, {"result": "appended"})
+
+    def _survey(self, name: str, reply: Json, **receipt: str) -> None:
+        self._add(name, "survey", PRUNED | {"base_only": False} | receipt, reply)
+
+    def _since(self, earlier: str, reply: Json) -> Json:
+        return {"since": reply | {"earlier_done": self[earlier].done, "include_replacements": False}}
 
     def _hold(self, name: str, commits: int, cursor: str | None) -> None:
         self._add(name, "open_transaction", OUTPUT, {"result": "opened", "commits": commits, "cursor": cursor})

@@ -20,6 +20,7 @@ from story import (
     receipt,
     rows,
     schema,
+    survey,
     table,
     version,
 )
@@ -61,6 +62,14 @@ def handles(*inputs: list[int]) -> Lie:
 
 def staged_snapshot(**fields: object) -> Lie:
     return lambda story: story["output look-up"].reply["snapshots"][1].update(fields)
+
+
+def holds(name: str, *ids: int, **fields: int) -> Lie:
+    return says(name, groups=(survey(*ids, fields=fields) if fields else survey(*ids))["groups"])
+
+
+def since(name: str, reply: Json) -> Lie:
+    return lambda story: story[name].reply["since"].update(reply)
 
 
 LIES: list[tuple[str, str, Lie]] = [
@@ -169,6 +178,32 @@ LIES: list[tuple[str, str, Lie]] = [
     ("ReceiptsStayReadable", "the new rows go early", replies("since", error("no_such_table"))),
     ("FailuresAreExplicit", "a good position is refused", replies("since", error("bad_position"))),
     ("FailuresAreExplicit", "a staged part is lost", replies("fenced commit", error("no_such_part"))),
+    ("DeletesRemoveEarlierRows", "a delete misses a row", holds("after the delete", 11, 12, 13, 21)),
+    ("DeletesRemoveEarlierRows", "a replaced row is in a receipt", holds("replaced receipt", 12, 13, 21, 32, 42)),
+    ("OnlyAskedRowsAreRemoved", "a delete takes a later row", holds("after the delete", 12, 13)),
+    ("OnlyAskedRowsAreRemoved", "a delete takes its whole file", holds("after the delete", 21)),
+    ("OnlyAskedRowsAreRemoved", "an earlier receipt loses a row", holds("whole receipt", 12, 13)),
+    ("OnlyAskedRowsAreRemoved", "a repeated replacement takes more", holds("after the abandoned delete", 13, 32)),
+    ("RemovedRowsStayRemoved", "a row comes back", holds("last survey", 13, 21, 32, 42, 53, c=6)),
+    ("KeptRowsAppearOnce", "a split doubles a row", holds("after the delete", 12, 12, 13, 21)),
+    ("KeptRowsAppearOnce", "a fenced replacement is stored", replies("replacement", error("transaction_fenced"))),
+    ("RemovalsAreCounted", "a delete counts a round twice", says("delete", rows=2)),
+    ("RemovalsAreCounted", "a delete forgets a round", says("delete", rows=0)),
+    ("RemovalsAreCounted", "a dry run finds nothing", says("dry run", rows=0)),
+    ("RemovalsAreCounted", "a count keeps removed rows", says("tally", rows=5)),
+    ("ReplacesAreAtomic", "both are seen", holds("beside the replacement", 12, 13, 21, 32)),
+    ("ReplacesAreAtomic", "neither is seen", holds("beside the replacement", 13, 21)),
+    ("SinceTellsOfReplacements", "a follower is not told", since("replaced receipt", survey(32, 42))),
+    ("SinceTellsOfReplacements", "a delete raises", since("pruned receipt", error("rows_replaced"))),
+    ("SinceTellsOfReplacements", "leave is ignored", since("replaced receipt", {"include_replacements": True})),
+    ("SinceTellsOfReplacements", "a split makes old rows new", since("pruned receipt", survey(12, 13, 21))),
+    ("ValuesKeepTheirColumns", "a dropped value returns", holds("last survey", 13, 32, 42, 53, c=6, b=7)),
+    ("ValuesKeepTheirColumns", "a rename is undone", holds("last survey", 13, 32, 42, 53, a=6)),
+    ("ValuesKeepTheirColumns", "a value is another row's", holds("last survey", 13, 32, 42, 53, c=0)),
+    ("OnlyReusedNamesStopWriters", "a drop stops one", replies("rows under old names", error("schema_conflict"))),
+    ("OnlyReusedNamesStopWriters", "one carries on", replies("rows under a reused name", {"result": "appended"})),
+    ("ColumnChangesAreExact", "another is renamed", lambda story: story["rename"].request["change"].update(column="b")),
+    ("FailuresAreExplicit", "a delete meets damage", replies("abandoned delete", error("corrupt"))),
 ]
 
 

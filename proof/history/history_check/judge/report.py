@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
-from history_check.judge import checkpoints, history, service, transactions, waits, writes
+from history_check.judge import checkpoints, columns, history, removals, service, transactions, waits, writes
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -69,6 +69,18 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         transactions.fenced_commits_store_nothing,
         transactions.last_commits_are_remembered,
         transactions.jobs_handle_each_row_once,
+    ],
+    "7. Rows and values leave only when asked for": [
+        removals.deletes_remove_earlier_rows,
+        removals.only_asked_rows_are_removed,
+        removals.removed_rows_stay_removed,
+        removals.kept_rows_appear_once,
+        removals.removals_are_counted,
+        removals.replaces_are_atomic,
+        removals.since_tells_of_replacements,
+        columns.values_keep_their_columns,
+        columns.only_reused_names_stop_writers,
+        columns.column_changes_are_exact,
     ],
 }
 
@@ -146,6 +158,9 @@ def _coverage(facts: Facts) -> list[str]:
         "of them with parts": sum(1 for each in commits.values() if each["parts"]),
         "commits fenced": len({event.request["batch"] for event in facts.of("commit", "transaction_fenced")}),
         "jobs killed as they committed": sum(event.reply.get("message") == "killed" for event in facts.of("commit")),
+        "deletes": len(facts.of("delete", "deleted")),
+        "rows deleted": sum(event.reply["rows"] for event in facts.of("delete", "deleted")),
+        "replacements": sum(1 for event in facts.of("put", "appended") if event.request["picked"]),
         "opens": len(facts.of("session")),
         "calls finished after several copies": len(facts.of("retried")),
         "checkpoints": sum(len(table.checkpoints) for table in tables),

@@ -40,6 +40,20 @@ ANSWERS = {
     "commit": {"appended", "transaction_fenced", "commit_forgotten"},
     "status": {"status"},
 }
+OF_PRUNED_TABLES = {
+    "hold": {"opened"},
+    "put_part": {"part", "bad_rows", "schema_conflict"},  # its columns may have changed
+    "put_copy": {"appended", "schema_conflict", "stream_fenced", "transaction_fenced", "commit_forgotten"},
+    "put": {"appended", "schema_conflict", "transaction_fenced"},
+    "survey": {"survey"},
+    "tally": {"count"},
+    "begin_delete": {"delete_begun"},
+    "delete_rows": {"deleted"},
+    "delete": {"deleted"},
+    "dry_run": {"deleted"},
+    "change_table": {"table", "schema_conflict"},
+}
+ANSWERS |= OF_PRUNED_TABLES
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these
 TRIGGERS = ("seal", "compact", "watch")
 
@@ -116,6 +130,8 @@ def _is_allowed(event: Event) -> bool:
         return True  # a late copy, after good rows took its offset
     if event.request.get("forged") and event.outcome == "bad_ticket":
         return True
+    if event.outcome == "no_such_table" and event.kind in OF_PRUNED_TABLES:
+        return True  # a late copy: `TablesExistUntilDropped` judges it
     if event.outcome in BROKEN or (event.outcome == "busy" and event.direct and event.kind in TRIGGERS):
         return False
     return event.outcome in ANSWERS[event.kind] or event.outcome in UNKNOWN_OUTCOMES

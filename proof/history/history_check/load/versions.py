@@ -47,6 +47,10 @@ class VersionReader:
         self._client.recorder.add("version", sent, request, reply)
         return reply
 
+    def survey(self, receipt: Json, surveyor: Callable[[list[Json]], Json]) -> Json:
+        """Records nothing."""
+        return self._pool.submit(_survey, receipt["metadata_location"], self._properties or {}, surveyor).result()
+
     def close(self) -> None:
         self._pool.shutdown()
 
@@ -67,8 +71,22 @@ def _rows(location: str, properties: dict[str, str], summarizer: Summarizer) -> 
         batch = random.choice(rows["batch"]).as_py() if len(rows) else 0
         picked = table.scan(f"batch = {batch}").to_arrow()
     except Exception as failure:  # noqa: BLE001 - recorded, and judged by its kind
-        return {"result": _kind_of(failure), "message": repr(failure)[:300]}
+        return _failed(failure)
     return {"result": "rows", "batches": summarizer(rows), "picked": batch, "picked_batches": summarizer(picked)}
+
+
+def _survey(location: str, properties: dict[str, str], surveyor: Callable[[list[Json]], Json]) -> Json:
+    from pyiceberg.table import StaticTable
+
+    try:
+        rows = StaticTable.from_metadata(location, properties).scan().to_arrow()
+    except Exception as failure:  # noqa: BLE001 - recorded, and judged by its kind
+        return _failed(failure)
+    return surveyor(rows.to_pylist())
+
+
+def _failed(failure: Exception) -> Json:
+    return {"result": _kind_of(failure), "message": repr(failure)[:300]}
 
 
 def _kind_of(failure: Exception) -> str:

@@ -13,6 +13,7 @@ from history_check.load import checkpoints, library, reads, tables
 from history_check.load.actors import Actors
 from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
+from history_check.load.pruning.run import Pruning
 from history_check.load.rows import next_batch_id
 from history_check.load.tables import Table
 from history_check.load.transactions import ByLibrary, ByRoutes, run_job
@@ -56,6 +57,7 @@ class Load:
     merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
     until_stopped: bool = False  # `seconds` then only paces the splits
     batch_jobs: bool = True  # an older build has no positions or transactions
+    prunes: bool = True  # nor can it remove rows or columns
 
 
 class Workload:
@@ -85,6 +87,8 @@ class Workload:
         self._unread = self._table("unread", 1)
         # Written only by batch jobs.
         self._outputs = [self._table("output", 1), self._table("wide_output", 3, ["part"])] if load.batch_jobs else []
+        self._pruning = Pruning(client, self._namespace, self._versions) if load.prunes else None
+        self._pruned = self._pruning.tables if self._pruning else []
         self._large_job = ByLibrary(client)
         self._recycled = self._table("recycled", 2)
         self._abandoned = self._table("abandoned", 2)
@@ -108,7 +112,7 @@ class Workload:
             reader=self._versions.describe(),
             **vars(terms),
         )
-        for table in self._all():
+        for table in [*self._all(), *self._pruned]:
             self._actors.start(f"creating {table.name}", partial(tables.create, client, table))
         if not self._actors.settle(settle_seconds):
             return
@@ -122,6 +126,8 @@ class Workload:
         self._actors.settle(settle_seconds)
         for table in self._all():
             self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
+        if self._pruning:
+            self._pruning.conclude(self._actors)
         self._actors.start("a merge that nobody waits for", self._walk_away)
         if self._actors.settle(settle_seconds) & floods.settle(3 * settle_seconds):
             self._actors.start("dropping the tables", self._drop_all)
@@ -182,6 +188,8 @@ class Workload:
         self._actors.repeat("asking for the placer", 1, 2, partial(self._client.impatiently, reads.find_placer))
         if self._load.batch_jobs:
             self._start_batch_jobs()
+        if self._pruning:
+            self._pruning.start(self._actors)
         if self._load.ballast:
             self._actors.repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
@@ -406,7 +414,7 @@ class Workload:
         client.insist(partial(reads.scan, client, table.name, True))
 
     def _drop_all(self) -> None:
-        for table in [*self._all(), self._abandoned]:
+        for table in [*self._all(), *self._pruned, self._abandoned]:
             self._client.call(table.request("drop_table"))
 
     def _await_empty(self, store: OwnStore, spare_seconds: float) -> None:

@@ -1,0 +1,76 @@
+"""Streams and transactions that keep the schema that they opened with, while columns change under them."""
+
+import base64
+import json
+import random
+import uuid
+from collections.abc import Callable
+from functools import partial
+from urllib.parse import urlencode
+
+from history_check.load.pruning import marked
+from history_check.load.pruning.subject import Subject
+from history_check.record import Json, outcome
+
+Send = Callable[[], Json]
+
+
+def stream(subject: Subject, name: str) -> None:
+    """Writes until it is refused, or chooses to open again. It repeats old batches, whose rows may have gone."""
+    client, table = subject.client, subject.table
+    schemas = subject.describe()["schemas"]
+    place = {"tablet": table.tablet_of(name), "stream": name}
+    opened = client.call(table.request("open_stream", **place, writer=uuid.uuid4().hex, epoch=0))["stream"]
+    offset, sent = opened["next_offset"], list[Send]()
+    while client.pause(1.5) and random.random() > 0.03:
+        rows = marked.draw_rows(random.randint(1, 6))
+        call = table.request("append", **place, token=opened["token"], offset=offset, sequence=len(sent) + 1)
+        encoded = base64.b64encode(marked.encode(rows, schemas[-1])).decode()
+        body = {"calls": [call | {"schema_id": len(schemas) - 1, "format": "jsonl", "rows": encoded}]}
+        sent.append(partial(client.fetch, "put_copy", table.request("append"), "/v1/calls", body, _only_reply))
+        if outcome(_put(subject, sent[-1], rows, len(schemas) - 1, None)) != "appended":
+            return
+        offset += len(rows)
+        if random.random() < 0.2:
+            client.spawn(random.choice(sent))
+    asked = client.recorder.now()
+    listing = client.call(table.request("list_streams", tablet=place["tablet"]))
+    client.recorder.add("listed_stream", asked, table.request("list_streams", stream=name, offset=offset), listing)
+
+
+def transact(subject: Subject, name: str) -> None:
+    """Most commits replace rows. It repeats each later, which must remove no more."""
+    client = subject.client
+    schemas = subject.describe()["schemas"]
+    reply = client.insist(subject.post("hold", f"transactions/{name}/open", {}, "opened"))
+    if subject.describe()["schemas"] != schemas:
+        return  # it may have opened with either
+    while "handle" in reply and client.pause(6) and random.random() > 0.15:
+        tag = random.randrange(marked.TAGS)
+        rows = marked.draw_rows(random.randint(1, 4), tag)
+        picked = {"tag": tag, "first": rows[0]["id"] - random.randrange(300), "last": rows[-1]["id"] + 300}
+        replace = picked if random.random() < 0.7 else None
+        given = {"handle": reply["handle"]} | ({"replace": marked.where(replace)} if replace else {})
+        route, encoded = f"transactions/{name}/commit", marked.encode(rows, schemas[-1])
+        if random.random() < 0.5:
+            send = subject.post("put_copy", f"{route}?{urlencode(given)}", encoded, "appended")
+        elif part := client.insist(subject.post("put_part", "parts", encoded, "part")).get("part"):
+            if subject.describe()["schemas"] != schemas:
+                return  # a part is staged in the newest schema
+            send = subject.post("put_copy", f"{route}-parts", given | {"parts": [part]}, "appended")
+        else:
+            return
+        reply = _put(subject, send, rows, len(schemas) - 1, replace)
+        if outcome(reply) == "appended" and random.random() < 0.3 and client.pause(3):
+            client.spawn(send)
+
+
+def _put(subject: Subject, send: Send, rows: list[Json], schema_id: int, replace: Json | None) -> Json:
+    recorder = subject.client.recorder
+    event = recorder.begin("put", subject.table.request("put", rows=rows, schema_id=schema_id, picked=replace), "")
+    recorder.finish(event, reply := subject.client.insist(send))
+    return reply
+
+
+def _only_reply(content: bytes) -> Json:
+    return dict(json.loads(content)["replies"][0])
