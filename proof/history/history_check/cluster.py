@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from history_check.clocks import wrong_clock
+from history_check.late_writes import LOG_THE_TRAIL, late_writes
 from history_check.ports import free_port
 
 HOST = "127.0.0.1"
@@ -150,6 +151,10 @@ class Cluster:
             self._has_added = True
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=os.environ | self.variables("client"))
 
+    def late_writes(self) -> set[str]:
+        with (self.folder / f"{STORE}.log").open() as trail:
+            return late_writes(trail)
+
     def old_nodes(self) -> list[str]:
         return [name for name in self.nodes if self._builds[name] != self._build]
 
@@ -173,7 +178,7 @@ class Cluster:
             host, port, called = self._relays[name]
             return self._launch(name, [sys.executable, "-I", RELAY, host, port, self.folder / f"{called}.port"], {})
         if name == STORE:
-            return self._launch_tidewater(name, self._build, ["blob", *self._store_flags])
+            return self._launch_tidewater(name, self._build, ["blob", *self._store_flags], LOG_THE_TRAIL)
         quirks = self.quirks[name]
         place = [f"store={self.store}", f"endpoint={self._endpoints}", f"listen={HOST}:{self._ports[name]}"]
         arguments = self._node_arguments(name, place + quirks.settings)

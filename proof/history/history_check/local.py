@@ -65,7 +65,9 @@ def main() -> int:
             raise SystemExit(f"error: the cluster did not start: see its logs in {folder}")
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
-        store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
+        store = (
+            OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention, cluster.late_writes) if can_empty else None
+        )
         terms = Terms(0.1, 0.1, history_seconds, options.most_wait, upgraded=from_first_release)
         load = replace(
             load_in(options, merges_soon=quick),

@@ -185,6 +185,7 @@ def _coverage(facts: Facts) -> list[str]:
         "changes of placer seen": sum(old != new for old, new in pairwise(placers)),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),
+        "uploads left that landed after their sweep": sum(len(e.reply.get("late", [])) for e in facts.of("leftovers")),
         "broken for good": len(facts.of("broken")),
         "splits": len({event.request["shard"] for event in facts.of("split_shard", "done")}),
         "changes of owner seen": len(claims) - len({shard for shard, _ in claims}),

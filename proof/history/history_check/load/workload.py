@@ -34,6 +34,7 @@ class OwnStore:
 
     url: str
     retention_seconds: float
+    late_writes: Callable[[], set[str]] = set  # the keys that it is known to have stored after their last sweep
 
 
 @dataclass
@@ -421,9 +422,14 @@ class Workload:
         deadline = time.monotonic() + RETENTIONS_TO_CLEAN_UP * store.retention_seconds + spare_seconds
         print("Waiting for the dropped tables' objects to be deleted.", file=sys.stderr)
         sent = self._client.recorder.now()
-        while (keys := self._versions.list_objects(store.url)) and time.monotonic() < deadline:
-            time.sleep(1)
-        self._client.recorder.add("leftovers", sent, {}, {"result": "keys", "keys": keys})
+        while True:
+            found = set(self._versions.list_objects(store.url))
+            late = found & store.late_writes()
+            if found == late or time.monotonic() > deadline:
+                break
+            time.sleep(2)
+        reply = {"result": "keys", "keys": sorted(found - late), "late": sorted(late)}
+        self._client.recorder.add("leftovers", sent, {}, reply)
 
 
 def _rows_in(scan: Json) -> int:

@@ -32,6 +32,7 @@ final class Listing {
         boolean encoded = request.parameter("encoding-type").equals("url");
         UnaryOperator<String> shown = encoded ? SigningKey::encodePath : key -> key;
 
+        Trail.listing(root + prefix);
         var xml = new Xml("ListBucketResult").add("Name", request.bucket()).add("Prefix", shown.apply(prefix));
         echo(request, "delimiter", value -> xml.add("Delimiter", shown.apply(value)));
         echo(request, "start-after", value -> xml.add("StartAfter", shown.apply(value)));

@@ -81,6 +81,7 @@ final class Writes {
         if (!stored) {
             throw found.get() ? S3Error.preconditionFailed() : S3Error.noSuchKey();
         }
+        Trail.stored(diskKey);
     }
 
     static boolean isConditional(S3Request request) {
@@ -104,9 +105,14 @@ final class Writes {
         }
         List<String> key = List.of(request.diskKey(request.key()));
         return new Operation(Verb.DELETE, () -> {
-            disk.delete(key);
+            delete(key);
             return S3Reply.empty(204, Map.of());
         });
+    }
+
+    private void delete(List<String> diskKeys) throws IOException {
+        Trail.deleting(diskKeys);
+        disk.delete(diskKeys);
     }
 
     /** One request on the bill, but each key counts against the write rate, as on S3. */
@@ -126,7 +132,7 @@ final class Writes {
         }
         boolean quiet = Xml.texts(document, "Quiet").contains("true");
         return new Operation(Verb.DELETE, keys.size(), false, null, () -> {
-            disk.delete(keys.stream().map(request::diskKey).toList());
+            delete(keys.stream().map(request::diskKey).toList());
             var result = new Xml("DeleteResult");
             if (!quiet) {
                 keys.forEach(key -> result.open("Deleted").add("Key", key).end());
