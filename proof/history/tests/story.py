@@ -210,7 +210,12 @@ class Story(dict[str, Event]):
 
     def _put(self, name: str, *ids: int, picked: Json | None = None) -> None:
         sent = [{"id": each, "tag": each % 10, "at": None} for each in ids]
-        self._add(name, "put", PRUNED | {"rows": sent, "schema_id": 0, "picked": picked}, {"result": "appended"})
+        self._add(
+            name,
+            "put",
+            PRUNED | {"rows": sent, "way": "call", "schema_id": 0, "picked": picked},
+            {"result": "appended"},
+        )
 
     def _survey(self, name: str, reply: Json, **receipt: str) -> None:
         self._add(name, "survey", PRUNED | {"base_only": False} | receipt, reply)

@@ -28,14 +28,22 @@ def _misfits(table: Pruned, survey: Survey, schema: Fields) -> Iterator[str]:
 def only_reused_names_stop_writers(facts: Facts) -> Cases:
     """The manual leaves open which name counts for a column that was renamed and then dropped."""
     for table in pruned_tables(facts):
-        for put in table.puts:
+        for put in (each for each in table.puts if each.request["way"] != "part"):
             known, possible = put.request["schema_id"], table.schemas_during(put)
             if put.outcome == "schema_conflict":
+                while (
+                    put.request["way"] == "handle" and known < possible[-1] and _only_adds(*table.schemas[known:][:2])
+                ):
+                    known += 1  # it may send those columns too
                 excused = _may_be_stopped(table.schemas[known : possible.stop])
                 yield None if excused else f"{put} in schema {known} got {put.reply}"
             elif put.outcome == "appended":
                 stale = all(_must_be_stopped(table.schemas[known : each + 1]) for each in possible)
                 yield f"{put} was taken in schema {known}, while the table had {possible}" if stale else None
+
+
+def _only_adds(schema: Fields, following: Fields) -> bool:
+    return schema.items() <= following.items()
 
 
 def _may_be_stopped(line: list[Fields]) -> bool:

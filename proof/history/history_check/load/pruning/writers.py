@@ -28,7 +28,10 @@ def stream(subject: Subject, name: str) -> None:
         encoded = base64.b64encode(marked.encode(rows, schemas[-1])).decode()
         body = {"calls": [call | {"schema_id": len(schemas) - 1, "format": "jsonl", "rows": encoded}]}
         sent.append(partial(client.fetch, "put_copy", table.request("append"), "/v1/calls", body, _only_reply))
-        if outcome(_put(subject, sent[-1], rows, len(schemas) - 1, None)) != "appended":
+        if (
+            outcome(_put(subject, sent[-1], rows=rows, way="call", schema_id=len(schemas) - 1, picked=None))
+            != "appended"
+        ):
             return
         offset += len(rows)
         if random.random() < 0.2:
@@ -45,29 +48,30 @@ def transact(subject: Subject, name: str) -> None:
     reply = client.insist(subject.post("hold", f"transactions/{name}/open", {}, "opened"))
     if subject.describe()["schemas"] != schemas:
         return  # it may have opened with either
-    while "handle" in reply and client.pause(6) and random.random() > 0.15:
+    while "handle" in reply and client.pause(4) and random.random() > 0.15:
         tag = random.randrange(marked.TAGS)
         rows = marked.draw_rows(random.randint(1, 4), tag)
         picked = {"tag": tag, "first": rows[0]["id"] - random.randrange(300), "last": rows[-1]["id"] + 300}
         replace = picked if random.random() < 0.7 else None
         given = {"handle": reply["handle"]} | ({"replace": marked.where(replace)} if replace else {})
-        route, encoded = f"transactions/{name}/commit", marked.encode(rows, schemas[-1])
+        route = f"transactions/{name}/commit"
         if random.random() < 0.5:
-            send = subject.post("put_copy", f"{route}?{urlencode(given)}", encoded, "appended")
-        elif part := client.insist(subject.post("put_part", "parts", encoded, "part")).get("part"):
-            if subject.describe()["schemas"] != schemas:
-                return  # a part is staged in the newest schema
-            send = subject.post("put_copy", f"{route}-parts", given | {"parts": [part]}, "appended")
+            way, known = "handle", schemas
+            send = subject.post("put_copy", f"{route}?{urlencode(given)}", marked.encode(rows, known[-1]), "appended")
         else:
-            return
-        reply = _put(subject, send, rows, len(schemas) - 1, replace)
+            way, known = "part", subject.describe()["schemas"]
+            staged = client.insist(subject.post("put_part", "parts", marked.encode(rows, known[-1]), "part"))
+            if subject.describe()["schemas"] != known:
+                continue
+            send = subject.post("put_copy", f"{route}-parts", given | {"parts": [staged["part"]]}, "appended")
+        reply = _put(subject, send, rows=rows, way=way, schema_id=len(known) - 1, picked=replace)
         if outcome(reply) == "appended" and random.random() < 0.3 and client.pause(3):
             client.spawn(send)
 
 
-def _put(subject: Subject, send: Send, rows: list[Json], schema_id: int, replace: Json | None) -> Json:
+def _put(subject: Subject, send: Send, **notes: object) -> Json:
     recorder = subject.client.recorder
-    event = recorder.begin("put", subject.table.request("put", rows=rows, schema_id=schema_id, picked=replace), "")
+    event = recorder.begin("put", subject.table.request("put", **notes), "")
     recorder.finish(event, reply := subject.client.insist(send))
     return reply
 
