@@ -80,6 +80,7 @@ class Story(dict[str, Event]):
         self._run_batch_jobs()
         self._remove_rows()
         self._change_columns()
+        self._expire_rows()
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
         self._add("retried", "retried", {"op": "seal"})
@@ -207,6 +208,16 @@ class Story(dict[str, Event]):
         self._put("rows under a reused name", 63)
         self["rows under a reused name"].reply = error("schema_conflict")
         self._survey("last survey", survey(13, 32, 42, 53, fields={"c": 6}))
+
+    def _expire_rows(self) -> None:
+        """Row 74 is too old while the retention is on, and row 84 only afterwards."""
+        self._put("dated rows", 74, 84)
+        dated = self["dated rows"]
+        dated.request["schema_id"] = 2
+        for row, age in zip(dated.request["rows"], [50, 30], strict=True):
+            row["at"] = dated.sent - age
+        self._add("retention", "retention", PRUNED | {"keep_seconds": 32})
+        self._survey("after the retention", survey(13, 32, 42, 53, 84, fields={"c": 6}))
 
     def _put(self, name: str, *ids: int, picked: Json | None = None) -> None:
         sent = [{"id": each, "tag": each % 10, "at": None} for each in ids]

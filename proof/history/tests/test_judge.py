@@ -184,6 +184,13 @@ LIES: list[tuple[str, str, Lie]] = [
     ("OnlyAskedRowsAreRemoved", "a delete takes its whole file", holds("after the delete", 21)),
     ("OnlyAskedRowsAreRemoved", "an earlier receipt loses a row", holds("whole receipt", 12, 13)),
     ("OnlyAskedRowsAreRemoved", "a repeated replacement takes more", holds("after the abandoned delete", 13, 32)),
+    ("OnlyAskedRowsAreRemoved", "a former retention acts", holds("after the retention", 13, 32, 42, 53, c=6)),
+    ("OnlyAskedRowsAreRemoved", "a row without a time expires", holds("after the retention", 32, 42, 53, 84, c=6)),
+    (
+        "OnlyAskedRowsAreRemoved",
+        "a row expires early",
+        lambda story: story["retention"].request.update(keep_seconds=60),
+    ),
     ("RemovedRowsStayRemoved", "a row comes back", holds("last survey", 13, 21, 32, 42, 53, c=6)),
     ("KeptRowsAppearOnce", "a split doubles a row", holds("after the delete", 12, 12, 13, 21)),
     ("KeptRowsAppearOnce", "a fenced replacement is stored", replies("replacement", error("transaction_fenced"))),

@@ -69,10 +69,19 @@ class Pruned:
             for row in self.rows.values():
                 if row.passes(remover.request["picked"]) and row.put.sent < closed and row.put is not remover:
                     row.removers.append(remover)
+        for retention in self.own("retention"):
+            self._allow_expiry(retention, facts.of("start")[0].request)
         described = (each for each in facts.of("describe_table", "table") if each.request["table"] == table.name)
         self._described = [(each, each.reply["definition"]["schemas"]) for each in described]
         self._described += [(each, each.reply["definition"]["schemas"]) for each in self.own("change_table", "table")]
         self.schemas = [value_fields(schema) for schema in max((each for _, each in self._described), key=len)]
+
+    def _allow_expiry(self, retention: Event, terms: Json) -> None:
+        origin = terms["at_millis"] / 1000 + terms["clock_error_seconds"]
+        for row in self.rows.values():
+            if row.at is not None:
+                expires = max(retention.sent, row.put.sent, row.at + retention.request["keep_seconds"] - origin)
+                row.expires = min(row.expires, expires if expires < retention.done else inf)
 
     def own(self, kind: str, outcome: str | None = None) -> list[Event]:
         return [event for event in self._facts.of(kind, outcome) if event.request["table_id"] == self._table.id]

@@ -160,6 +160,7 @@ def _coverage(facts: Facts) -> list[str]:
         "jobs killed as they committed": sum(event.reply.get("message") == "killed" for event in facts.of("commit")),
         "deletes": len(facts.of("delete", "deleted")),
         "rows deleted": sum(event.reply["rows"] for event in facts.of("delete", "deleted")),
+        "rows expired": _growth(facts, "expired_rows"),
         "replacements": sum(1 for event in facts.of("put", "appended") if event.request["picked"]),
         "opens": len(facts.of("session")),
         "calls finished after several copies": len(facts.of("retried")),

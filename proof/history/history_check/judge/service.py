@@ -47,6 +47,7 @@ OF_PRUNED_TABLES = {
     "put": {"appended", "schema_conflict", "transaction_fenced"},
     "survey": {"survey"},
     "tally": {"count"},
+    "overdue": {"count"},
     "begin_delete": {"delete_begun"},
     "delete_rows": {"deleted"},
     "delete": {"deleted"},

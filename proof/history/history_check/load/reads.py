@@ -12,7 +12,7 @@ from history_check.record import Json, outcome
 
 PAGE = 7
 # An older build lacks some.
-COUNTERS = ("passes", "packs_mirrored", "log_moves", "scan_rows_copied", "scan_rows_linked")
+COUNTERS = ("passes", "packs_mirrored", "log_moves", "scan_rows_copied", "scan_rows_linked", "expired_rows")
 
 
 def scan(client: Client, table: str, base_only: bool) -> Json:

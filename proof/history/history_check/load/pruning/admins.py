@@ -63,8 +63,7 @@ def change_a_column(subject: Subject) -> None:
     taken = [path for path in paths if path in used]
     old, new = random.choice(taken), random.choice([path for path in paths if path not in used])
     name = new.removeprefix(parent)
-    request = subject.table.request("change_table", from_schema_id=len(schemas) - 1)
-    request["from_revision"] = definition["rules"]["revision"]
+    request = change_of(subject, definition)
     if swaps_times or random.random() < 0.5:
         request |= {"change": {"kind": "rename_column", "column": old, "to": name}}
     elif len(taken) > 2:
@@ -72,6 +71,11 @@ def change_a_column(subject: Subject) -> None:
     else:
         request |= {"op": "alter_table", "schema": _with_a_field(schemas, name, nested=bool(parent))}
     subject.client.call(request)
+
+
+def change_of(subject: Subject, definition: Json) -> Json:
+    read = {"from_schema_id": len(definition["schemas"]) - 1, "from_revision": definition["rules"]["revision"]}
+    return subject.table.request("change_table", **read)
 
 
 def _with_a_field(schemas: list[Json], name: str, nested: bool) -> Json:

@@ -11,7 +11,7 @@ from history_check.fields import AT, BORN, ID, NEST, TAG, value_fields
 from history_check.record import Json
 
 TAGS = 3
-KEEP_SECONDS = 86_400
+KEEP_SECONDS = 32  # so that it is looked at every 2 s, and a wrong clock of 30 s would show
 TIME_NAMES = ("at", "born", "seen")
 IDS = 10**9
 
@@ -37,7 +37,7 @@ SCHEMA = {
 
 
 def draw_rows(count: int, tag: int | None = None) -> list[Json]:
-    """What the record keeps of each. Some are past a retention already, and some will be within a minute."""
+    """What the record keeps of each. Some are past a retention already, and some soon will be."""
     return [
         {"id": next_id(), "tag": random.randrange(TAGS) if tag is None else tag, "at": _draw_time()}
         for _ in range(count)
@@ -46,7 +46,7 @@ def draw_rows(count: int, tag: int | None = None) -> list[Json]:
 
 def _draw_time() -> int | None:
     now = int(time.time())
-    return random.choice([None, now, now, now - 2 * KEEP_SECONDS, now - KEEP_SECONDS + random.randrange(60)])
+    return random.choice([None, None, now + 86_400, now, now - 3 * KEEP_SECONDS])
 
 
 def encode(rows: list[Json], schema: Json) -> bytes:

@@ -7,6 +7,7 @@ from history_check.load.actors import Actors
 from history_check.load.client import Client
 from history_check.load.pruning import admins, marked, writers
 from history_check.load.pruning.readers import Readers
+from history_check.load.pruning.retention import Keeper
 from history_check.load.pruning.subject import Subject
 from history_check.load.tables import Table
 from history_check.load.versions import VersionReader
@@ -19,24 +20,27 @@ class Pruning:
             Table(f"{namespace}.pruned", 1, schemas=[marked.SCHEMA]),
             Table(f"{namespace}.wide_pruned", 3, ["tag"], schemas=[marked.SCHEMA]),
         ]
-        self._subjects = [Subject(client, table) for table in self.tables]
-        self._readers = [Readers(subject, versions) for subject in self._subjects]
+        subjects = (Subject(client, table) for table in self.tables)
+        self._teams = [(each, Readers(each, versions), Keeper(each)) for each in subjects]
 
     def start(self, actors: Actors) -> None:
-        for subject, readers in zip(self._subjects, self._readers, strict=True):
+        for subject, readers, keeper in self._teams:
             name = subject.table.name
             for index in range(subject.table.tablets):
                 actors.repeat(f"writing to {name}", 1, 0, partial(writers.stream, subject, f"stream-{index}"))
             for job in ("job", "rival"):
                 actors.repeat(f"replacing rows of {name}", 1, 8, partial(writers.transact, subject, job))
             actors.repeat(f"deleting from {name}", 2, 8, partial(admins.delete, subject))
-            actors.repeat(f"changing {name}", 1, 12, partial(admins.change_a_column, subject))
+            actors.repeat(f"changing {name}", 1, 10, keeper.change_the_table)
             actors.repeat(f"reading {name}", 1, 1, partial(self._client.impatiently, _read, readers))
 
     def conclude(self, actors: Actors) -> None:
-        for subject, readers in zip(self._subjects, self._readers, strict=True):
-            actors.start(f"the last read of {subject.table.name}", partial(self._client.insist, readers.scan))
-            actors.start(f"describing {subject.table.name}", subject.describe)
+        for subject, readers, keeper in self._teams:
+            actors.start(f"the last read of {subject.table.name}", partial(self._conclude, readers, keeper))
+
+    def _conclude(self, readers: Readers, keeper: Keeper) -> None:
+        keeper.await_expiry()
+        self._client.insist(readers.scan)
 
 
 def _read(_: Client, readers: Readers) -> None:
