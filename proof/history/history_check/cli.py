@@ -20,11 +20,20 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
     parser.add_argument("--flood", type=int, default=0, metavar="N", help="also write N times 14,000 rows a second")
     parser.add_argument("--break-tables", action="store_true", help="each flood ruins a table of its own in the store")
+    parser.add_argument("--erasure", action="store_true", help="wait for removed rows to leave the store's data files")
     parser.add_argument("--most-wait", type=float, metavar="SECONDS", help="how long work may wait with no fault on")
 
 
 def load_in(options: argparse.Namespace, merges_soon: bool) -> Load:
-    return Load(options.seconds, options.splits, options.ballast, options.flood, options.break_tables, merges_soon)
+    return Load(
+        options.seconds,
+        options.splits,
+        options.ballast,
+        options.flood,
+        options.break_tables,
+        merges_soon,
+        options.erasure,
+    )
 
 
 def main() -> int:

@@ -25,6 +25,20 @@ def table_objects(store: str, properties: dict[str, str]) -> list[str]:
     return [key for name in ("objects", "trash") for key in _keys(files, f"{prefix}/{name}")]
 
 
+def ids_in(keys: list[str], properties: dict[str, str]) -> set[int]:
+    from pyarrow import parquet
+
+    ids: set[int] = set()
+    for key in keys:
+        files, path = _open(f"s3://{key}", properties)
+        try:
+            ids.update(parquet.ParquetFile(files.open_input_file(path)).read(["id"])["id"].to_pylist())
+        except OSError:
+            if files.get_file_info(path).is_file:
+                raise
+    return ids
+
+
 def ruin_folder_of(location: str, properties: dict[str, str]) -> bool:
     """Overwrites every object beside this one, and says whether the store let it."""
     files, folder = _open(location.rpartition("/")[0], properties)

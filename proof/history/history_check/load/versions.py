@@ -51,6 +51,11 @@ class VersionReader:
         """Records nothing."""
         return self._pool.submit(_survey, receipt["metadata_location"], self._properties or {}, surveyor).result()
 
+    def ids_in_files(self, store: str, folders: str) -> set[int]:
+        """Of every data file in the folders whose names start so, whether or not a version reaches it."""
+        keys = [key for key in self.list_objects(store) if f"/tables/{folders}" in key and key.endswith(".parquet")]
+        return self._pool.submit(bucket.ids_in, keys, self._properties or {}).result()
+
     def close(self) -> None:
         self._pool.shutdown()
 

@@ -56,6 +56,7 @@ class Load:
     floods: int
     breaks_tables: bool
     merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
+    erasure: bool  # and so is their `history`
     until_stopped: bool = False  # `seconds` then only paces the splits
     batch_jobs: bool = True  # an older build has no positions or transactions
     prunes: bool = True  # nor can it remove rows or columns
@@ -128,7 +129,7 @@ class Workload:
         for table in self._all():
             self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
         if self._pruning:
-            self._pruning.conclude(self._actors)
+            self._pruning.conclude(self._actors, self._store.url if self._store and self._load.erasure else None)
         self._actors.start("a merge that nobody waits for", self._walk_away)
         if self._actors.settle(settle_seconds) & floods.settle(3 * settle_seconds):
             self._actors.start("dropping the tables", self._drop_all)

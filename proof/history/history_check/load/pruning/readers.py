@@ -2,14 +2,17 @@
 
 import json
 import random
+import time
 from dataclasses import replace
 from functools import partial
 
-from history_check.load import checkpoints, reads
+from history_check.load import checkpoints, reads, tables
 from history_check.load.pruning import marked
 from history_check.load.pruning.subject import Subject
 from history_check.load.versions import VersionReader
 from history_check.record import Event, Json, outcome
+
+OLD_FILES = "v-3o-"  # docs/readers.md: stock readers may misread such a version
 
 
 class Readers:
@@ -45,10 +48,20 @@ class Readers:
             self._read.append(receipt | {"done": event.done})
         return whole
 
+    def await_erasure(self, store: str, streamed: set[int]) -> None:
+        """Rows that have gone must leave the data files. Only streamed ones count: a spare part may keep others."""
+        kept = {each for group in self._client.insist(self.scan)["groups"] for each in group["ids"]}
+        location = tables.describe(self._client, self._table)["receipt"]["metadata_location"]
+        folders = location.rpartition("/")[0].rpartition("/")[2].partition("-")[0]
+        while (found := self._versions.ids_in_files(store, folders)) & streamed - kept:
+            time.sleep(5)
+        if kept and not found:
+            raise RuntimeError(f"the search found no row of {self._table.name}, and so proves nothing")
+
     def _read_whole(self, receipt: Json) -> Json:
         """A failure is recorded as that of any read of a version."""
         sent, node = self._client.recorder.now(), ""
-        if self._versions.available and random.random() < 0.5:
+        if self._versions.available and OLD_FILES not in receipt["metadata_location"] and random.random() < 0.5:
             reply = self._versions.survey(receipt, marked.survey)
         else:
             reply = self._scan_pinned(node := random.choice(self._client.wire.nodes), receipt, {"format": "jsonl"})

@@ -34,13 +34,18 @@ class Pruning:
             actors.repeat(f"changing {name}", 1, 10, keeper.change_the_table)
             actors.repeat(f"reading {name}", 1, 1, partial(self._client.impatiently, _read, readers))
 
-    def conclude(self, actors: Actors) -> None:
+    def conclude(self, actors: Actors, store: str | None) -> None:
+        """With a store, it waits for the removed rows to leave that."""
         for subject, readers, keeper in self._teams:
-            actors.start(f"the last read of {subject.table.name}", partial(self._conclude, readers, keeper))
+            actors.start(
+                f"the last read of {subject.table.name}", partial(self._conclude, subject, readers, keeper, store)
+            )
 
-    def _conclude(self, readers: Readers, keeper: Keeper) -> None:
+    def _conclude(self, subject: Subject, readers: Readers, keeper: Keeper, store: str | None) -> None:
         keeper.await_expiry()
         self._client.insist(readers.scan)
+        if store:
+            readers.await_erasure(store, subject.streamed)
 
 
 def _read(_: Client, readers: Readers) -> None:

@@ -1,7 +1,7 @@
 """One table that loses rows and columns, and the ways to reach it."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from history_check.load import tables
@@ -14,6 +14,7 @@ from history_check.record import Json
 class Subject:
     client: Client
     table: Table
+    streamed: set[int] = field(default_factory=set)
 
     def describe(self) -> Json:
         return dict(tables.describe(self.client, self.table)["definition"])

@@ -34,6 +34,7 @@ def stream(subject: Subject, name: str) -> None:
         ):
             return
         offset += len(rows)
+        subject.streamed.update(row["id"] for row in rows)
         if random.random() < 0.2:
             client.spawn(random.choice(sent))
     asked = client.recorder.now()
