@@ -113,7 +113,11 @@ final class CheckpointCalls {
 
     CompletableFuture<Reply> compact(Call.Compact call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        return lookup.expected(ref, tablet -> tablet.generations().hasSealed()).thenApply(tablet -> {
+        Tablet known = context.manifest().find(ref);
+        if (known != null && known.generations().hasSealed()) {
+            merger.trigger(known);
+        }
+        return lookup.confirmed(ref).thenApply(tablet -> {
             merger.trigger(tablet);
             return Objects.requireNonNullElse(progressOf(tablet), new Progress(Progress.State.DONE, 0, null, null));
         });
