@@ -1,4 +1,4 @@
-"""Deletes rows, and adds, renames and drops columns."""
+"""Deletes rows, and changes a table's columns, partitioning and order."""
 
 import copy
 import random
@@ -11,6 +11,7 @@ from history_check.load.pruning.subject import Subject
 from history_check.record import NO_REPLY, Json, outcome
 
 NAMES = "abcd"  # few, so that a name soon passes to another field
+LAYOUTS = {"partition_by": [[], ["tag"], ["bucket(2, id)"]], "sort_by": [[], ["tag"], ["id desc"]]}
 MOST_SCHEMAS = 100
 COMMITS_FOR_A_ROUND = 17  # docs/base-tables.md
 
@@ -71,6 +72,12 @@ def change_a_column(subject: Subject) -> None:
     else:
         request |= {"op": "alter_table", "schema": _with_a_field(schemas, name, nested=bool(parent))}
     subject.client.call(request)
+
+
+def change_the_layout(subject: Subject) -> None:
+    kind = random.choice(list(LAYOUTS))
+    change = {"kind": kind, "terms": random.choice(LAYOUTS[kind])}
+    subject.client.call(change_of(subject, subject.describe()) | {"change": change})
 
 
 def change_of(subject: Subject, definition: Json) -> Json:

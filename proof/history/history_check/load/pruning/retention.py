@@ -20,8 +20,10 @@ class Keeper:
         self._while_on: Event | None = None
 
     def change_the_table(self) -> None:
-        if random.random() < 0.8:
+        if (draw := random.random()) < 0.65:
             admins.change_a_column(self._subject)
+        elif draw < 0.85:
+            admins.change_the_layout(self._subject)
         elif self._while_on:
             self._set(None)
             self._client.recorder.finish(self._while_on, {})
