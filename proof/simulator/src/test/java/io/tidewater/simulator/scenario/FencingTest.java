@@ -126,9 +126,12 @@ class FencingTest {
         story.estrange(zombie);
         // It never hears how its log writes end, so its timers, workers and sweeps all run on.
         story.hold(sentBy(zombie).and(request -> request.verb() == StoreRequest.Verb.PUT_IF_ABSENT));
-        var compacted = story.ask(zombie, new Call.Compact(ORDERS, story.tablet(0).definition().id(), 0));
+        var compacted = story.ask(
+                zombie, new Call.Compact(ORDERS, story.tablet(0).definition().id(), 0));
         story.awaitOwnerOtherThan(zombie);
-        assertThat(compacted).as("the table may have been dropped, for all that it knows").isNotDone();
+        assertThat(compacted)
+                .as("the table may have been dropped, for all that it knows")
+                .isNotDone();
 
         for (int takeovers = 0; takeovers < 2; takeovers++) {
             story.write(5);
