@@ -1,5 +1,7 @@
 package io.tidewater.bench.check;
 
+import java.util.stream.Gatherers;
+import java.util.ArrayList;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.bench.history.RowIds;
 import java.io.IOException;
@@ -29,6 +31,9 @@ import org.apache.iceberg.parquet.Parquet;
 final class StockReader {
     private static final MetricsReporter SILENT = _ -> {};
 
+    /** A very busy table has thousands. */
+    private static final int FILES_AT_ONCE = 16;
+
     private final FileIO io;
     private final Map<String, RowIds> files = new ConcurrentHashMap<>();
 
@@ -47,12 +52,16 @@ final class StockReader {
         }
         try (CloseableIterable<FileScanTask> tasks =
                 table.newScan().useSnapshot(receipt.snapshotId()).planFiles()) {
+            var locations = new ArrayList<String>();
             for (FileScanTask task : tasks) {
                 if (!task.deletes().isEmpty()) {
                     throw new IllegalStateException("an append-only table has delete files");
                 }
-                ids.addAll(files.computeIfAbsent(task.file().location(), file -> readFile(file, idsOnly)));
+                locations.add(task.file().location());
             }
+            locations.stream()
+                    .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, location -> files.computeIfAbsent(location, file -> readFile(file, idsOnly))))
+                    .forEach(ids::addAll);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
