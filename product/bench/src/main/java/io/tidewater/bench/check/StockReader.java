@@ -1,14 +1,14 @@
 package io.tidewater.bench.check;
 
-import java.util.stream.Gatherers;
-import java.util.ArrayList;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.bench.history.RowIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
@@ -60,7 +60,9 @@ final class StockReader {
                 locations.add(task.file().location());
             }
             locations.stream()
-                    .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, location -> files.computeIfAbsent(location, file -> readFile(file, idsOnly))))
+                    .gather(Gatherers.mapConcurrent(
+                            FILES_AT_ONCE,
+                            location -> files.computeIfAbsent(location, file -> readFile(file, idsOnly))))
                     .forEach(ids::addAll);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

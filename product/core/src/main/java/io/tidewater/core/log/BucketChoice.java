@@ -12,7 +12,26 @@ public final class BucketChoice {
     /** A log leaves a slow bucket only for one that is this many times as quick, so noise moves nothing. */
     private static final int MARGIN = 4;
 
+    /** Just over the number of shards that a cluster begins with, and a prime, so that it suits any number of buckets. */
+    private static final int TURNS_BETWEEN_RELATIVES = 13;
+
+    /** Deeper splits add nothing to a turn, which keeps it within an int. */
+    private static final int DEEPEST_COUNTED = 24;
+
     private BucketChoice() {}
+
+    /**
+     * A shard's place in the dealing. A split's lower half keeps its parent's, and the upper half takes one that no relative has.
+     * A shard's name puts its log in a bucket near its parent's, so without this a large cluster would use only its first few.
+     */
+    public static int turnOf(String shard) {
+        String splits = shard.replaceFirst("^\\d+", "");
+        int turn = Integer.parseInt(shard.substring(0, shard.length() - splits.length()));
+        for (int depth = 0; depth < Math.min(splits.length(), DEEPEST_COUNTED); depth++) {
+            turn += splits.charAt(depth) == 'b' ? TURNS_BETWEEN_RELATIVES << depth : 0;
+        }
+        return turn;
+    }
 
     /**
      * Logs are dealt to the buckets in turn. One that is in a slow bucket goes to a much quicker one, if there is any. So none
@@ -35,7 +54,7 @@ public final class BucketChoice {
         if (quick.isEmpty()) {
             return current;
         }
-        return quick.contains(dealt) ? dealt : quick.get(turn / delays.size() % quick.size());
+        return quick.contains(dealt) ? dealt : quick.get((dealt + turn / delays.size()) % quick.size());
     }
 
     private static boolean isSlow(Duration delay) {

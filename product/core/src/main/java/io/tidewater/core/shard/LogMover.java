@@ -1,7 +1,6 @@
 package io.tidewater.core.shard;
 
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.log.BucketChoice;
 import io.tidewater.core.log.ShardLog;
@@ -41,10 +40,7 @@ final class LogMover {
         this.log = context.log();
         this.store = context.env().store();
         this.loop = context.env().loop();
-        // Among the first buckets, this deals a log to the one that it began in.
-        this.turn = store.buckets()
-                .striping()
-                .stripeOf(Keys.logOf(context.manifest().shard()), Integer.MAX_VALUE);
+        this.turn = BucketChoice.turnOf(context.manifest().shard().toString());
     }
 
     void start() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,28 @@ class BucketChoiceTest {
     @Test
     void theLogsOfASlowBucketAreSharedAmongTheQuickOnes() {
         assertThat(Stream.of(1, 5, 9, 13).map(turn -> choose(turn, 1, false, 30, 2000, 900, 40)))
-                .containsExactly(0, 3, 0, 3);
+                .containsExactly(3, 0, 3, 0);
+    }
+
+    @Test
+    void aClusterThatGrewBySplitsUsesAllItsBucketsAndLogsThatLeaveDoNotCrowdOne() {
+        int[] well = IntStream.generate(() -> 30).limit(80).toArray();
+        int[] oneStoreSlow = IntStream.range(0, 80)
+                .map(bucket -> bucket % 20 == 8 ? 2000 : 30)
+                .toArray();
+        List<Integer> turns = IntStream.range(0, 12)
+                .boxed()
+                .flatMap(root -> Stream.of("aaa", "aab", "aba", "abb", "baa", "bab", "bba", "bbb")
+                        .map(splits -> BucketChoice.turnOf("%03d%s".formatted(root, splits))))
+                .toList();
+
+        assertThat(turns.stream().map(turn -> choose(turn, 0, true, well)).distinct())
+                .hasSizeGreaterThan(72);
+        assertThat(turns.stream()
+                        .filter(turn -> turn % 20 == 8)
+                        .map(turn -> choose(turn, turn % 80, false, oneStoreSlow)))
+                .hasSizeGreaterThan(3)
+                .doesNotHaveDuplicates();
     }
 
     @Test
