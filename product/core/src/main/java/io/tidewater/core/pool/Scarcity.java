@@ -11,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
  * link: files queue for it when more are on their way than it has just carried. Runs on the loop.
  */
 final class Scarcity {
-    /** A few trips to the store, so that files which are only in flight do not count as a queue. */
-    private static final long LATELY_NANOS = Duration.ofMillis(250).toNanos();
+    /** Two trips to the store, so that files which are only in flight do not count as a queue. */
+    private static final long LATELY_NANOS = Duration.ofMillis(125).toNanos();
 
     /** What may be sent before the link has shown anything. One of 1 Gbit/s carries it in half that time. */
-    private static final long UNPROVEN_BYTES = 16 << 20;
+    private static final long UNPROVEN_BYTES = 8 << 20;
 
     /** One connection takes longer over a larger file's extra bytes than a core would take to compress them. */
     private static final long CONNECTION_BYTES = 4 << 20;
