@@ -87,14 +87,15 @@ class Checkpoints:
 
     async def _seal(self, table: str, *, trigger: bool) -> tuple[Ticket, Message]:
         call = {"op": "seal", "table": table, "tablet": 0, "trigger": trigger}
-        home = await self._call(call)
-        others = (call | {"table_id": home["table_id"], "tablet": tablet} for tablet in range(1, home["tablets"]))
+        home = await self._call(call | {"all": True})
+        unsealed = range(1, 1 if "generations" in home else home["tablets"])
+        others = (call | {"table_id": home["table_id"], "tablet": tablet} for tablet in unsealed)
         seals = [home, *await together(map(self._call, others))]
+        generations = home.get("generations", [seal["generation"] for seal in seals])
         for seal in seals:
             named = seal["receipt"]["table"] if "receipt" in seal else table
-            if (named, seal["table_id"], seal["tablets"]) != (table, home["table_id"], len(seals)):
+            if (named, seal["table_id"], seal["tablets"]) != (table, home["table_id"], len(generations)):
                 raise TidewaterError(ErrorCode.INTERNAL, f"a seal of {table} was answered with {seal}")
-        generations = [seal["generation"] for seal in seals]
         return Ticket(table, home["table_id"], generations, time.time_ns() // 10**6, home.get("origin")), home
 
     async def _watch(self, ticket: Ticket, tablet: int) -> Message:

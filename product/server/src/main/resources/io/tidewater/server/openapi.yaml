@@ -829,6 +829,7 @@ components:
         table_id: {type: string}
         tablet: {type: integer, format: int32}
         trigger: {type: boolean}
+        all: {type: boolean, description: Asks tablet 0 to seal the other tablets too.}
     CompactCall:
       type: object
       description: Queues a pass. It is never rejected.
@@ -1089,6 +1090,7 @@ components:
         generation: {type: integer, format: int64}
         receipt: {$ref: '#/components/schemas/Receipt'}
         origin: {type: string}
+        generations: {type: array, items: {type: integer, format: int64}, description: 'The whole ticket, if all tablets were sealed.'}
     ProgressReply:
       type: object
       required: [result, state, place]

@@ -391,10 +391,15 @@ public sealed interface Call<R extends Reply> {
      *
      * @param tableId may be left out for the home tablet, whose reply gives it
      * @param trigger also queues a pass
+     * @param all asks the home to seal the other tablets too
      */
     @JsonTypeName("seal")
-    record Seal(TableName table, @Nullable String tableId, int tablet, boolean trigger)
-            implements ToTablet<Reply.Sealed> {}
+    record Seal(TableName table, @Nullable String tableId, int tablet, boolean trigger, boolean all)
+            implements ToTablet<Reply.Sealed> {
+        public Seal(TableName table, @Nullable String tableId, int tablet, boolean trigger) {
+            this(table, tableId, tablet, trigger, false);
+        }
+    }
 
     /** Queues a pass over the tablet's sealed generations. It is never rejected, and a repeat adds nothing. */
     @JsonTypeName("compact")

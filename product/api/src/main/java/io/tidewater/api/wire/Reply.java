@@ -174,6 +174,7 @@ public sealed interface Reply {
      *
      * @param receipt from the home, the current base table, which may cover the ticket already
      * @param origin from the home, for the ticket
+     * @param generations the whole ticket, if the home was asked to seal all tablets and they answered in time
      */
     @JsonTypeName("sealed")
     record Sealed(
@@ -181,7 +182,11 @@ public sealed interface Reply {
             int tablets,
             long generation,
             @Nullable Receipt receipt,
-            @Nullable String origin) implements Reply {
+            @Nullable String origin, @Nullable List<Long> generations) implements Reply {
+        public Sealed(String tableId, int tablets, long generation, @Nullable Receipt receipt, @Nullable String origin) {
+            this(tableId, tablets, generation, receipt, origin, null);
+        }
+
         public Sealed(String tableId, int tablets, long generation, @Nullable Receipt receipt) {
             this(tableId, tablets, generation, receipt, null);
         }

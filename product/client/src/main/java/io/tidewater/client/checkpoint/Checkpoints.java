@@ -122,11 +122,11 @@ public final class Checkpoints {
     private CompletableFuture<Sealing> seal(
             Operation operation, TableName table, boolean trigger, CheckpointListener listener) {
         return operation
-                .call(new Call.Seal(table, null, 0, trigger), cause -> listener.retrying(table, 0, cause))
+                .call(new Call.Seal(table, null, 0, trigger, true), cause -> listener.retrying(table, 0, cause))
                 .thenCompose(home -> {
                     List<CompletableFuture<Reply.Sealed>> seals = new ArrayList<>();
                     seals.add(CompletableFuture.completedFuture(home));
-                    IntStream.range(1, home.tablets())
+                    IntStream.range(1, home.generations() == null ? home.tablets() : 1)
                             .forEach(tablet -> seals.add(operation.call(
                                     new Call.Seal(table, home.tableId(), tablet, trigger),
                                     cause -> listener.retrying(table, tablet, cause))));
@@ -136,15 +136,15 @@ public final class Checkpoints {
 
     private Ticket ticketOf(TableName table, List<Reply.Sealed> seals) {
         Reply.Sealed home = seals.get(0);
+        List<Long> generations = home.generations() == null ? seals.stream().map(Reply.Sealed::generation).toList() : home.generations();
         for (Reply.Sealed seal : seals) {
             Receipt receipt = seal.receipt();
-            if (seal.tablets() != seals.size()
+            if (seal.tablets() != generations.size()
                     || !seal.tableId().equals(home.tableId())
                     || (receipt != null && !receipt.table().equals(table))) {
                 throw new TidewaterException(ErrorCode.INTERNAL, "a seal of " + table + " was answered with " + seal);
             }
         }
-        List<Long> generations = seals.stream().map(Reply.Sealed::generation).toList();
         return new Ticket(table, home.tableId(), generations, scheduler.wallMillis(), home.origin());
     }
 }

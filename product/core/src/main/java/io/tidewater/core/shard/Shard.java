@@ -75,6 +75,7 @@ public final class Shard {
     private final StatsCalls stats;
     private final NamespaceCalls namespaces;
     private final Throttles throttles;
+    private final WholeSeals wholeSeals;
     private final TransactionCalls transactions;
     private final DeleteCalls deletes;
     private @Nullable CompletableFuture<Void> splitting;
@@ -95,6 +96,7 @@ public final class Shard {
 
         var waiters = new PublishWaiters(context.log());
         var publisher = new Publisher(context, waiters);
+        wholeSeals = new WholeSeals(context, publisher);
         merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
         var maintainer = new Maintainer(context, leases.workers(), publisher);
         new Expirer(context, maintainer).start();
@@ -229,7 +231,7 @@ public final class Shard {
             case Call.BeginDelete call -> deletes.begin(call);
             case Call.CutTablet call -> deletes.cut(call);
             case Call.DeleteRows call -> deletes.delete(call, request.reply());
-            case Call.Seal call -> checkpoints.seal(call);
+            case Call.Seal call -> wholeSeals.extend(call, checkpoints.seal(call));
             case Call.Compact call -> checkpoints.compact(call);
             case Call.Watch call -> checkpoints.watch(call, request.reply());
             case Call.Offer call -> checkpoints.offer(call);

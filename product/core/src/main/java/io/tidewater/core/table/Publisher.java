@@ -1,5 +1,6 @@
 package io.tidewater.core.table;
 
+import java.util.stream.IntStream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -54,6 +55,9 @@ public final class Publisher {
 
     /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
     private static final int MOST_WAITING_FILES = 32;
+
+    /** Other changes to a table wait behind a checkpoint that gathers its merges, for this long after its seals. */
+    private static final Duration GATHERING_PATIENCE = Duration.ofSeconds(1);
 
     /** One table's commits in progress. */
     private static final class Line {
@@ -173,6 +177,27 @@ public final class Publisher {
         });
     }
 
+    /**
+     * Holds the next version until each tablet that a ticket waits for has a merge for it. Otherwise the last merge would
+     * wait for a version that the first had begun, and then for its own. A table that is busy is not held.
+     */
+    public void gather(Tablet home, CompletableFuture<List<Long>> ticket) {
+        if (!lines.containsKey(home)) {
+            Line line = lineOf(home);
+            inTurn(home, () -> ticket.thenCompose(generations -> context.env().loop()
+                    .cancelAfter(GATHERING_PATIENCE, waiters.until(home, () -> hasMergesFor(home, line, generations)))));
+        }
+    }
+
+    /** Any merge will do, since a tablet offers its next only once the last is published. */
+    private static boolean hasMergesFor(Tablet home, Line line, List<Long> ticket) {
+List<Long> generations = home.numbering().stored(ticket);
+        List<Merge> merges = unpublished(home, line);
+        return IntStream.range(0, generations.size())
+                .allMatch(tablet -> home.home().published().get(tablet) >= generations.get(tablet)
+                        || merges.stream().anyMatch(merge -> merge.tablet() == tablet));
+    }
+
     /** Whether merges of this tablet are on their way to the base table, or should be. */
     public boolean owesVersion(Tablet tablet) {
         return lines.containsKey(tablet) || isDue(tablet, tablet.generations().merges());
@@ -278,9 +303,14 @@ public final class Publisher {
     /** Sees to it that every committed merge that the home knows of gets published. */
     void publishMerged(Tablet home) {
         Line line = lineOf(home);
-        if (line.appendDue) {
-            return;
+        if (!line.appendDue) {
+            queueAppend(home, line);
         }
+        // A checkpoint may be gathering merges.
+        waiters.changed(home);
+    }
+
+    private void queueAppend(Tablet home, Line line) {
         line.appendDue = true;
         inTurn(home, () -> {
             line.appendDue = false;
@@ -333,8 +363,8 @@ public final class Publisher {
         checkpoints.put(tablet, context.dueNow(tablet.ref().table()));
     }
 
-    /** A version that follows a checkpoint's merges keeps that checkpoint's place, and does not queue behind a burst again. */
-    private Due dueOf(Tablet home) {
+    /** What follows a checkpoint's merges keeps that checkpoint's place, and does not queue behind a burst again. */
+    public Due dueOf(Tablet home) {
         Due now = context.dueNow(home.ref().table());
         Due begun = checkpoints.getOrDefault(home, now);
         return now.isBefore(begun.plus(Due.UNHURRIED)) ? begun : now;

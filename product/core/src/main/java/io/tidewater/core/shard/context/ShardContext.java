@@ -150,7 +150,7 @@ public final class ShardContext {
         return outcome.whenComplete((_, _) -> inThisBucket.remove(outcome));
     }
 
-    /** Calls another shard, through any changes of its owner. */
+    /** Calls another shard, through any changes of its owner. Cancelling the result, on the loop, gives the call up. */
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
         return log.isClosed() ? Futures.failed(log.moved()) : track(caller.call(call));
     }
@@ -164,7 +164,12 @@ public final class ShardContext {
 
     private <R> CompletableFuture<R> track(CompletableFuture<R> reply) {
         calls.add(reply);
-        return resume(reply).whenComplete((_, _) -> calls.remove(reply));
+        CompletableFuture<R> here = resume(reply);
+        here.whenComplete((_, _) -> {
+            calls.remove(reply);
+            reply.cancel(false);
+        });
+        return here;
     }
 
     public Due dueNow(TableName table) {

@@ -68,7 +68,7 @@ public final class Merger {
         this.pool = pool;
         this.reader = reader;
         this.publisher = publisher;
-        this.offerer = new Offerer(context, waiters);
+        this.offerer = new Offerer(context, waiters, publisher);
         context.log().onClose(() -> works.values().forEach(pool::remove));
         context.manifest().tablets().forEach(this::passOnMerges);
     }

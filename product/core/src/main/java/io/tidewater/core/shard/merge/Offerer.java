@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.merge;
 
+import io.tidewater.core.table.Publisher;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -21,9 +22,11 @@ final class Offerer {
     private final ShardContext context;
     private final PublishWaiters waiters;
     private final Set<Tablet> offering = new HashSet<>();
+    private final Publisher publisher;
     private final OfferMarks marks;
 
-    Offerer(ShardContext context, PublishWaiters waiters) {
+    Offerer(ShardContext context, PublishWaiters waiters, Publisher publisher) {
+this.publisher = publisher;
         this.context = context;
         this.waiters = waiters;
         this.marks = new OfferMarks(context);
@@ -45,7 +48,7 @@ final class Offerer {
             return;
         }
         long through = merges.getLast().to();
-        marks.keep(context.dueNow(tablet.ref().table()))
+        marks.keep(publisher.dueOf(tablet))
                 .thenCompose(_ -> offer(tablet.definition(), merges))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
