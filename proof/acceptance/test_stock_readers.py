@@ -3,6 +3,7 @@
 import math
 import operator
 import os
+import re
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
@@ -116,6 +117,41 @@ def test_every_type(tw: Client, engine: str, read: Reader, count: int) -> None:
     receipt = store(tw, create(tw, schema_of(PRIMITIVES | NESTED)), rows)
 
     assert comparable(read(receipt)) == comparable(as_read_by(engine, rows))
+
+
+@pytest.fixture(scope="module")
+def raw_pages(tw: Client) -> tuple[Receipt, list[Row]]:
+    """A table whose pass did not compress, because more checkpoints came at once than there are workers."""
+    rows = rows_of(PRIMITIVES | NESTED, 3000)
+    batch = pa.Table.from_pylist(rows, schema_of(PRIMITIVES | NESTED))
+    found = []
+
+    def burst() -> list[Receipt]:
+        tables = [create(tw, batch.schema) for _ in range(12)]
+        for table in tables:
+            with tw.stream(table, "job") as writer:
+                writer.append(batch)
+        for receipt in tw.checkpoint(tables):
+            files = read_with_pyiceberg.pinned(receipt).scan().plan_files()
+            if any(re.search(r"-r\d+-s0-", task.file.file_path) for task in files):
+                found.append(receipt)
+        return found
+
+    wait_until(burst, "a burst that leaves raw pages")
+    return found[0], rows
+
+
+def test_every_type_in_raw_pages(raw_pages: tuple[Receipt, list[Row]], engine: str, read: Reader) -> None:
+    receipt, rows = raw_pages
+
+    assert comparable(read(receipt)) == comparable(as_read_by(engine, rows))
+
+
+def test_both_clients_read_raw_pages(raw_pages: tuple[Receipt, list[Row]], cluster: Cluster) -> None:
+    receipt, rows = raw_pages
+
+    assert comparable(receipt.to_arrow()) == comparable(rows)
+    assert comparable(cluster.scan(receipt.table)) == comparable(rows)
 
 
 @pytest.fixture(scope="module")
