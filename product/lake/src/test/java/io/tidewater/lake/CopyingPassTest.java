@@ -1,11 +1,12 @@
 package io.tidewater.lake;
 
+import io.tidewater.core.port.Lake.Upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Lake.Effort;
-import io.tidewater.lake.merge.RawBytes;
+import io.tidewater.lake.object.RawBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -53,13 +54,26 @@ class CopyingPassTest {
         TestTable table = tableOf(Effort.COPY, rows, merges);
         List<String> before = table.rows();
         assertThat(sizeOf(table)).isGreaterThan(2 * compressed);
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.SHRINKING);
 
         table.finish(table.startRewrite());
 
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
         assertThat(rawBytesOf(table)).isZero();
         assertThat(sizeOf(table)).isLessThan(compressed * 11 / 10);
         assertThat(table.rows()).isEqualTo(before);
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
+    }
+
+    @Test
+    void aLargeTableIsNotWorthARoundForOneSmallRawFile() {
+        TestTable table = tableOf(Effort.COMPRESS, labels(70_000), 1);
+        table.effort = Effort.COPY;
+
+        table.append(labels(200));
+
+        assertThat(rawBytesOf(table)).isPositive();
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
     }
 
     @Test

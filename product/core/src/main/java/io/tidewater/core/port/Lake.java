@@ -89,6 +89,8 @@ public interface Lake {
 
     enum Upkeep {
         NONE,
+        /** Raw pages may make the table over a tenth larger. If commits go on, their next round will see to that. */
+        SHRINKING,
         /** Small files, manifests or old snapshots have gathered. */
         TIDYING,
         /** Stock readers may misread some files until they are written again. Such a round also tidies. */

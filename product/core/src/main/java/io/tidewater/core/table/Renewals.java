@@ -42,16 +42,20 @@ final class Renewals {
     private final ShardContext context;
     private final PublishWaiters waiters;
     private final Consumer<Tablet> onAwaited;
+    private final Rests rests;
     private final Map<Tablet, Spell> spells = new WeakHashMap<>();
 
     Renewals(ShardContext context, PublishWaiters waiters, Consumer<Tablet> onAwaited) {
         this.context = context;
         this.waiters = waiters;
         this.onAwaited = onAwaited;
+        this.rests = new Rests(context, onAwaited);
     }
 
+    /** Shrinking counts only once the table is at rest. */
     Upkeep upkeepOf(Tablet home) {
-        return context.env().lake().upkeepOf(home.definition(), home.home().base());
+        Upkeep upkeep = context.env().lake().upkeepOf(home.definition(), home.home().base());
+        return upkeep == Upkeep.SHRINKING && !rests.isAtRest(home) ? Upkeep.NONE : upkeep;
     }
 
     /** Of a table whose upkeep is {@link Upkeep#RENEWAL}. */

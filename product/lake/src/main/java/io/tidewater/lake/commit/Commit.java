@@ -1,5 +1,6 @@
 package io.tidewater.lake.commit;
 
+import io.tidewater.lake.object.RawBytes;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.Timeline;
@@ -182,6 +183,11 @@ public final class Commit {
                 sequence, id, parentId, timestampMillis, summary.entries(), store.locationOf(list.key()), schemaId));
     }
 
+    private long swellingBytes() {
+        long rawBytes = manifests.stream().mapToLong(manifest -> RawBytes.in(manifest.path())).sum();
+        return rawBytes > 0 && RawBytes.swell(rawBytes, Summary.of(snapshots.getLast()).total().bytes()) ? rawBytes : 0;
+    }
+
     /** Has objects deleted that were stored for this version in vain. */
     public void discard(List<String> keys) {
         obsolete.addAll(keys);
@@ -204,7 +210,7 @@ public final class Commit {
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(
-                keyPrefix + VersionNames.stemOf(outdated),
+                RawBytes.prefixed(keyPrefix, swellingBytes()) + VersionNames.stemOf(outdated),
                 ".metadata.json",
                 parent.next(table, snapshots, manifests, timestampMillis)
                         .with(location, properties)

@@ -1,5 +1,6 @@
 package io.tidewater.lake.commit;
 
+import io.tidewater.lake.object.RawBytes;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Upkeep;
@@ -21,7 +22,8 @@ public final class VersionNames {
 
     /** For an earlier release's version it errs towards a renewal, whose first round finds out. */
     public static Upkeep upkeepOf(TableDefinition table, BaseTable base) {
-        Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : Upkeep.NONE;
+        Upkeep ifTidy = RawBytes.in(base.metadataKey()) > 0 ? Upkeep.SHRINKING : Upkeep.NONE;
+Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
         if (base.manifestListKey() == null || has(base, SOUND)) {
             return otherwise;
         }

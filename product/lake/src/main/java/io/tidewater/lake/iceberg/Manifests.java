@@ -1,5 +1,6 @@
 package io.tidewater.lake.iceberg;
 
+import io.tidewater.lake.object.RawBytes;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.api.rows.Iterators;
@@ -80,7 +81,7 @@ public final class Manifests {
                         Manifest.Kind.FRESH,
                         FileSchemas.oldestOf(some.stream().map(io.tidewater.api.table.DataFile::key))
                                 .orElseThrow(),
-                        keyPrefix)));
+                        RawBytes.prefixed(keyPrefix, some.stream().mapToLong(file -> RawBytes.in(file.key())).sum()))));
         return written;
     }
 

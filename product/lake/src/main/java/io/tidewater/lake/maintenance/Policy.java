@@ -4,8 +4,8 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
-import io.tidewater.lake.merge.RawBytes;
 import io.tidewater.lake.object.SortMarks;
+import io.tidewater.lake.object.RawBytes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -154,10 +154,8 @@ public final class Policy {
         return others.subList(0, Math.min(others.size(), Math.max(1, budget.covers(others))));
     }
 
-    /** Whether it may be over a tenth larger than if all its pages were compressed. */
     static boolean isSwollen(DataFile file) {
-        long rawBytes = RawBytes.in(file.location());
-        return 10 * rawBytes > file.fileSizeInBytes() - rawBytes;
+        return RawBytes.swell(RawBytes.in(file.location()), file.fileSizeInBytes());
     }
 
     static boolean isReadWhole(DataFile file) {

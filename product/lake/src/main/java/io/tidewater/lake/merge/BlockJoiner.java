@@ -1,5 +1,6 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.lake.object.RawBytes;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;

@@ -41,6 +41,7 @@ public final class ToyLake implements Lake {
     public static final String DATA_SUFFIX = ".data";
     public static final String METADATA_SUFFIX = ".metadata";
     private static final String OUTDATED = "outdated-";
+    private static final String RAW = "raw-";
     private static final int FILES_WORTH_REWRITING = 4;
     private static final int ROWS_PER_MERGED_FILE = 12;
     private static final int FILES_SIFTED_IN_A_ROUND = 2;
@@ -101,7 +102,7 @@ public final class ToyLake implements Lake {
         List<Upload> uploads = new ArrayList<>();
         for (long[] part : List.of(Arrays.copyOfRange(ids, 0, cut), Arrays.copyOfRange(ids, cut, ids.length))) {
             if (part.length > 0) {
-                var upload = new Upload(keyPrefix + "d" + files.size() + DATA_SUFFIX, dataFileOf(part));
+                var upload = new Upload(keyPrefix + (effort == Effort.COPY ? RAW : "") + "d" + files.size() + DATA_SUFFIX, dataFileOf(part));
                 uploads.add(upload);
                 files.add(new DataFile(upload.key(), part.length, upload.bytes().length, new byte[0]));
             }
@@ -265,7 +266,13 @@ public final class ToyLake implements Lake {
         if (isOutdated(base.metadataKey())) {
             return Upkeep.RENEWAL;
         }
-        return base.wantsMaintenance() ? Upkeep.TIDYING : Upkeep.NONE;
+        Upkeep ifTidy = isRaw(base.metadataKey()) ? Upkeep.SHRINKING : Upkeep.NONE;
+return base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
+    }
+
+    /** Whether a copying pass made this file, or one of this version's. */
+    public static boolean isRaw(String key) {
+        return key.contains(RAW);
     }
 
     /** Whether the schema has changed since that version's files were last rewritten. */
@@ -315,7 +322,7 @@ public final class ToyLake implements Lake {
     }
 
     private static Version version(Metadata metadata, Timeline timeline, String keyPrefix, List<String> obsolete) {
-        String key = keyPrefix + "version" + METADATA_SUFFIX;
+        String key = keyPrefix + (metadata.files().stream().anyMatch(ToyLake::isRaw) ? RAW : "") + "version" + METADATA_SUFFIX;
         Long snapshotId = metadata.added().isEmpty()
                         && metadata.files().isEmpty()
                         && metadata.removed().isEmpty()

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.simulator.lake.ToyLake;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.checkpoint.Receipt;
@@ -45,6 +47,26 @@ class BurstTest {
             reads.lift();
             assertThat(story.await(burst)).hasSize(60);
             assertThat(story.count(Count.PASSES_FAILED)).isZero();
+        }
+    }
+
+    @Test
+    void tablesThatABurstLeftRawGetOneRoundEachOnceTheyRest() {
+        try (var story = new Story(Story.hasty().workers(3).mergeAge(Duration.ofSeconds(20)), 1)) {
+            List<TableName> tables = createWithRows(story, 12);
+            Predicate<TableName> isRaw = table -> ToyLake.isRaw(
+                    story.cluster.auditors().history().tablet(table, 0).home().base().metadataKey());
+            story.await(Futures.all(tables.stream().map(story.client::checkpoint).toList()));
+            long raw = tables.stream().filter(isRaw).count();
+            assertThat(raw).isPositive().isEqualTo(story.count(Count.PASSES_COPIED));
+
+            story.pass(21);
+            assertThat(story.count(Count.REWRITES)).as("while more commits may come").isZero();
+            story.restartOwner();
+            story.pass(70);
+
+            assertThat(tables).noneMatch(isRaw);
+            assertThat(story.count(Count.REWRITES)).isEqualTo(raw);
         }
     }
 
