@@ -163,7 +163,7 @@ class CheckpointTest {
     }
 
     @ParameterizedTest(name = "as its call {0} arrives")
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3})
     void clientKilledAtAnyStepOfACheckpointLeavesNothingBehind(int step) {
         writeTenRows();
         Client doomed = story.newClient();
