@@ -16,4 +16,4 @@ A lower threshold was not tried, since small row groups are what compaction is t
 
 A group of 4 MiB or 65,536 rows is copied if it has exactly the output's columns, and its footer bounds them all, since the new file's bounds come from there. A NaN or a column of zeros therefore means encoding.
 Two conditions are new since that commit. The file must have been read whole, so that its checksum was checked. And it must not be from before 7fb5a260, as those
-[footers mislead Spark](../../bugs/readers/n29-spark-negative-zero.md). If merges come to store pages uncompressed, those must not be copied either.
+[footers mislead Spark](../../bugs/readers/n29-spark-negative-zero.md). [Raw pages](../speed/the-copying-pass.md) are not copied either.

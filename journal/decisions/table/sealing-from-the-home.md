@@ -1,6 +1,6 @@
-This entry describes commit 6928d7d3, which was never released. Its code and figures are of that commit, and not of the main line.
-
 # Sealing from the home
+
+It was first built in commit 6928d7d3, which was never released. [The port](#the-port) has the main line's figures, and the rest are that commit's.
 
 ## The problem
 
@@ -39,3 +39,18 @@ So with cores to spare it would take about 450 ms, and the rest is the queue for
 ## Not built
 
 Storing the version while the tablets still store their files would save one more trip, about 90 ms. The home would have to hear of merges that may never commit.
+
+## The port
+
+The hot table of `dense --deployed` alone, on one node with four shards, and a checkpoint every 3 s. One run of 24 checkpoints each, on crowded cores:
+
+| | seal p50, ms | checkpoint p50 | longest | PUTs |
+| --- | --- | --- | --- | --- |
+| the client seals each tablet | 201 | 668 | 887 | 3,572 |
+| **the home seals them, and gathers one version** | 141 | 564 | 851 | 3,373 |
+| that, with passes cut into pieces of 2 MiB that run side by side | 136 | 565 | 931 | 3,680 |
+
+Smaller pieces gained nothing here, so that commit's parallel slices were not ported. The chain is five trips to the store in a row: file, merge, the offer's mark, version, and its record.
+
+Three things differ from the first build. The second of patience starts when the home's own seal is logged, so a cluster that is only slow does not seal twice. The hold starts when the ticket is known.
+And the mark that now precedes an offer keeps its checkpoint's place among the uploads.
