@@ -51,6 +51,24 @@ A throwaway model of the cores, the shared link and the store's delays then chos
 | 100 ms, 8 MiB | 2,137 | 892 | 707 |
 | 150 ms, 12 MiB, and no pass starts while 24 MB are unstored | 2,100 | 925 | 721 |
 
+The chosen rule was then timed against the same build with copying and sealing from the home turned off, with the burst at 42 s, on a calm host (2 to 11 s withheld):
+
+| in ms | never copying | the chosen rule |
+| --- | --- | --- |
+| no limit: p99 | 1,631; 1,436; 1,646 | 1,215; 1,376; 1,335 |
+| … p50 | 1,095; 987; 1,139 | 782; 835; 887 |
+| … node's CPU for a checkpoint | 7.7; 6.6; 8.6 | 6.8; 7.6; 6.0 |
+| … the hot table | 1,328; 1,435; 1,372 | 1,392; 1,558; 1,443 |
+| 125 MB/s: p99 | 2,597; 2,239; 2,277 | 2,468; 2,261; 2,441 |
+| … p50 | 1,953; 1,447; 1,770 | 1,802; 1,847; 1,917 |
+| … seals' p99 | 2,474; 930; 1,040 | 1,917; 2,081; 2,007 |
+
+That is 0.3 s off the p99. On the narrow link the rule stays within the control's range, though its median is 7% higher, and the blob service was late in all six of those runs.
+Log writes drown there without copying too. Holding files back to leave them room was only modelled, since a stuck bucket must not then stop the others' passes.
+
+**The rule cannot tell a narrow link from uploads that lack CPU.** On three-node clusters of starved virtual machines, four nodes copied only 20, 25, 26 and 301 of about 667 passes, and no gain showed:
+the p99 was 2.1 to 2.9 s, against 1.8 and 2.1 without copying. Always copying could save 0.5 ms of a checkpoint's 8 there, less what the extra bytes cost. A better signal would come from the sockets.
+
 ## How the size comes back
 
 A file's name counts its raw bytes. Compaction never copies such a file's row groups, and a round also writes again any file that they may swell by over a tenth. `LakeBenchmark shrinking`, in bytes:
@@ -73,5 +91,5 @@ So a table that is never written again keeps both copies of its last 16 commits 
 ## What is left on the workers
 
 One node under `third --deployed`, profiled on crowded cores. Between bursts packs and passes take 0.16 cores: zstd 42%, decoding the logged batches 15%, dictionaries 14%.
-So even free encoding would save under 0.1 cores a node. In the burst the lake and the merger took 1.2 core-seconds, of which files were 57% and metadata 23%, spread thinly over JSON, Avro and the cache.
+So making all but zstd free would save under 0.1 cores a node. In the burst the lake and the merger took 1.2 core-seconds, of which files were 57% and metadata 23%, spread thinly over JSON, Avro and the cache.
 Byte templates for the metadata could save about 0.1 core-seconds, and were not built. In small rounds of maintenance, 40% is Iceberg's manifest reader, which parses each manifest's schema twice.

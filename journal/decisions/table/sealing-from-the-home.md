@@ -50,7 +50,7 @@ The hot table of `dense --deployed` alone, on one node with four shards, and a c
 | **the home seals them, and gathers one version** | 141 | 564 | 851 | 3,373 |
 | that, with passes cut into pieces of 2 MiB that run side by side | 136 | 565 | 931 | 3,680 |
 
-Smaller pieces gained nothing here, so that commit's parallel slices were not ported. The chain is five trips to the store in a row: file, merge, the offer's mark, version, and its record.
+In a burst on one node, with two tablets, [no gain showed](../speed/the-copying-pass.md#when-to-copy). Smaller pieces gained nothing here, so that commit's parallel slices were not ported. The chain is five trips to the store in a row: file, merge, the offer's mark, version, and its record.
 
 Three things differ from the first build. The second of patience starts when the home's own seal is logged, so a cluster that is only slow does not seal twice. The hold starts when the ticket is known.
 And the mark that now precedes an offer keeps its checkpoint's place among the uploads.
