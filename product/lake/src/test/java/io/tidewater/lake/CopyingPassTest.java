@@ -1,11 +1,11 @@
 package io.tidewater.lake;
 
-import io.tidewater.core.port.Lake.Upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Lake.Effort;
+import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.lake.object.RawBytes;
 import java.util.ArrayList;
 import java.util.List;

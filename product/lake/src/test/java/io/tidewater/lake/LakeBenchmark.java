@@ -170,19 +170,29 @@ final class LakeBenchmark {
     /** What raw pages add to a table's size, and to the warm cost of its next round. */
     private void shrinking() {
         var labels = Schema.parse("id long not null, region string not null, state string not null");
-        IntFunction<RowBatch> labelled = rows -> Rows.of(labels, rows, _ -> List.of(nextId++, words.get(zipf(20)), words.get(zipf(4))));
+        IntFunction<RowBatch> labelled =
+                rows -> Rows.of(labels, rows, _ -> List.of(nextId++, words.get(zipf(20)), words.get(zipf(4))));
         for (IntFunction<RowBatch> rows : List.of(this::events, labelled)) {
             for (int merges : new int[] {1, 13}) {
                 for (Effort effort : Effort.values()) {
                     var table = new TestTable(rows.apply(1).schema());
                     table.effort = effort;
-                    repeat(merges, () -> table.appendBlocks(table.packed(Stream.generate(() -> rows.apply(140)).limit(20).toArray(RowBatch[]::new))));
+                    repeat(
+                            merges,
+                            () -> table.appendBlocks(table.packed(Stream.generate(() -> rows.apply(140))
+                                    .limit(20)
+                                    .toArray(RowBatch[]::new))));
                     String before = table.summary().get("total-files-size");
                     double micros = warmCpuMicros(table::startRewrite);
                     table.finish(table.startRewrite());
                     System.out.printf(
                             "%d merges of %d columns, %s: %s bytes, then a round of %,.0f us, then %s%n",
-                            merges, table.schema().size(), effort, before, micros, table.summary().get("total-files-size"));
+                            merges,
+                            table.schema().size(),
+                            effort,
+                            before,
+                            micros,
+                            table.summary().get("total-files-size"));
                 }
             }
         }

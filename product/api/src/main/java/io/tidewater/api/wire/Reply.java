@@ -182,8 +182,11 @@ public sealed interface Reply {
             int tablets,
             long generation,
             @Nullable Receipt receipt,
-            @Nullable String origin, @Nullable List<Long> generations) implements Reply {
-        public Sealed(String tableId, int tablets, long generation, @Nullable Receipt receipt, @Nullable String origin) {
+            @Nullable String origin,
+            @Nullable List<Long> generations)
+            implements Reply {
+        public Sealed(
+                String tableId, int tablets, long generation, @Nullable Receipt receipt, @Nullable String origin) {
             this(tableId, tablets, generation, receipt, origin, null);
         }
 

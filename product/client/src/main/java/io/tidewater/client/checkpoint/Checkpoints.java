@@ -136,7 +136,9 @@ public final class Checkpoints {
 
     private Ticket ticketOf(TableName table, List<Reply.Sealed> seals) {
         Reply.Sealed home = seals.get(0);
-        List<Long> generations = home.generations() == null ? seals.stream().map(Reply.Sealed::generation).toList() : home.generations();
+        List<Long> generations = home.generations() == null
+                ? seals.stream().map(Reply.Sealed::generation).toList()
+                : home.generations();
         for (Reply.Sealed seal : seals) {
             Receipt receipt = seal.receipt();
             if (seal.tablets() != generations.size()

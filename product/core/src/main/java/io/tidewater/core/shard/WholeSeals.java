@@ -32,7 +32,8 @@ final class WholeSeals {
 
     /** Adds every tablet's generation to the home's {@code own} answer, if the call asks for that and they answer in time. */
     CompletableFuture<Reply> extend(Call.Seal call, CompletableFuture<Reply> own) {
-        Tablet home = call.all() ? context.manifest().find(new TabletRef(call.table(), call.tableId(), call.tablet())) : null;
+        Tablet home =
+                call.all() ? context.manifest().find(new TabletRef(call.table(), call.tableId(), call.tablet())) : null;
         if (home == null || !home.isHome() || home.definition().tablets() == 1 || home.hasIntent()) {
             return own;
         }
@@ -53,13 +54,15 @@ final class WholeSeals {
 
     /** The name may have passed to a new table by the time that the home's seal was logged. */
     private static Reply joined(Reply reply, List<Reply.Sealed> others) {
-        if (!(reply instanceof Reply.Sealed home && home.tableId().equals(others.getFirst().tableId()))) {
+        if (!(reply instanceof Reply.Sealed home
+                && home.tableId().equals(others.getFirst().tableId()))) {
             return reply;
         }
         List<Long> generations = Stream.concat(Stream.of(home), others.stream())
                 .map(Reply.Sealed::generation)
                 .toList();
-        return new Reply.Sealed(home.tableId(), home.tablets(), home.generation(), home.receipt(), home.origin(), generations);
+        return new Reply.Sealed(
+                home.tableId(), home.tablets(), home.generation(), home.receipt(), home.origin(), generations);
     }
 
     private static List<Long> ticketIn(Reply reply) {

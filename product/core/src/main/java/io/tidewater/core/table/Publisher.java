@@ -1,6 +1,5 @@
 package io.tidewater.core.table;
 
-import java.util.stream.IntStream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -39,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -184,14 +184,19 @@ public final class Publisher {
     public void gather(Tablet home, CompletableFuture<List<Long>> ticket) {
         if (!lines.containsKey(home)) {
             Line line = lineOf(home);
-            inTurn(home, () -> ticket.thenCompose(generations -> context.env().loop()
-                    .cancelAfter(GATHERING_PATIENCE, waiters.until(home, () -> hasMergesFor(home, line, generations)))));
+            inTurn(
+                    home,
+                    () -> ticket.thenCompose(generations -> context.env()
+                            .loop()
+                            .cancelAfter(
+                                    GATHERING_PATIENCE,
+                                    waiters.until(home, () -> hasMergesFor(home, line, generations)))));
         }
     }
 
     /** Any merge will do, since a tablet offers its next only once the last is published. */
     private static boolean hasMergesFor(Tablet home, Line line, List<Long> ticket) {
-List<Long> generations = home.numbering().stored(ticket);
+        List<Long> generations = home.numbering().stored(ticket);
         List<Merge> merges = unpublished(home, line);
         return IntStream.range(0, generations.size())
                 .allMatch(tablet -> home.home().published().get(tablet) >= generations.get(tablet)

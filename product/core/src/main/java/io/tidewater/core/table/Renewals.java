@@ -54,7 +54,8 @@ final class Renewals {
 
     /** Shrinking counts only once the table is at rest. */
     Upkeep upkeepOf(Tablet home) {
-        Upkeep upkeep = context.env().lake().upkeepOf(home.definition(), home.home().base());
+        Upkeep upkeep =
+                context.env().lake().upkeepOf(home.definition(), home.home().base());
         return upkeep == Upkeep.SHRINKING && !rests.isAtRest(home) ? Upkeep.NONE : upkeep;
     }
 

@@ -35,9 +35,10 @@ final class Rests {
         String version = home.home().base().metadataKey();
         boolean rests = version.equals(versions.get(home));
         if (!rests && watched.add(home)) {
-            Duration gap = Collections.min(List.of(LONGEST_GAP, context.settings().mergeAge()));
+            Duration gap =
+                    Collections.min(List.of(LONGEST_GAP, context.settings().mergeAge()));
             // Spread, or the rounds of one burst's tables would all meet a later burst.
-context.chores().after(gap.multipliedBy(2).plus(context.chores().spread(gap)), () -> {
+            context.chores().after(gap.multipliedBy(2).plus(context.chores().spread(gap)), () -> {
                 watched.remove(home);
                 versions.put(home, version);
                 onWaited.accept(home);

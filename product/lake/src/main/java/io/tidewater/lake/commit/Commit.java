@@ -1,6 +1,5 @@
 package io.tidewater.lake.commit;
 
-import io.tidewater.lake.object.RawBytes;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.Timeline;
@@ -18,6 +17,7 @@ import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.RawBytes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -184,8 +184,15 @@ public final class Commit {
     }
 
     private long swellingBytes() {
-        long rawBytes = manifests.stream().mapToLong(manifest -> RawBytes.in(manifest.path())).sum();
-        return rawBytes > 0 && RawBytes.swell(rawBytes, Summary.of(snapshots.getLast()).total().bytes()) ? rawBytes : 0;
+        long rawBytes = manifests.stream()
+                .mapToLong(manifest -> RawBytes.in(manifest.path()))
+                .sum();
+        return rawBytes > 0
+                        && RawBytes.swell(
+                                rawBytes,
+                                Summary.of(snapshots.getLast()).total().bytes())
+                ? rawBytes
+                : 0;
     }
 
     /** Has objects deleted that were stored for this version in vain. */

@@ -1,10 +1,10 @@
 package io.tidewater.lake.commit;
 
-import io.tidewater.lake.object.RawBytes;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.lake.compat.StaleManifests;
+import io.tidewater.lake.object.RawBytes;
 
 /** A metadata file's name says whether stock readers misread any of its files, so that nobody need read it to know. Pure. */
 public final class VersionNames {
@@ -23,7 +23,7 @@ public final class VersionNames {
     /** For an earlier release's version it errs towards a renewal, whose first round finds out. */
     public static Upkeep upkeepOf(TableDefinition table, BaseTable base) {
         Upkeep ifTidy = RawBytes.in(base.metadataKey()) > 0 ? Upkeep.SHRINKING : Upkeep.NONE;
-Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
+        Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
         if (base.manifestListKey() == null || has(base, SOUND)) {
             return otherwise;
         }

@@ -1,6 +1,5 @@
 package io.tidewater.lake.iceberg;
 
-import io.tidewater.lake.object.RawBytes;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.api.rows.Iterators;
@@ -10,6 +9,7 @@ import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.RawBytes;
 import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -81,7 +81,11 @@ public final class Manifests {
                         Manifest.Kind.FRESH,
                         FileSchemas.oldestOf(some.stream().map(io.tidewater.api.table.DataFile::key))
                                 .orElseThrow(),
-                        RawBytes.prefixed(keyPrefix, some.stream().mapToLong(file -> RawBytes.in(file.key())).sum()))));
+                        RawBytes.prefixed(
+                                keyPrefix,
+                                some.stream()
+                                        .mapToLong(file -> RawBytes.in(file.key()))
+                                        .sum()))));
         return written;
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.lake.merge;
 
-import io.tidewater.lake.object.RawBytes;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
@@ -16,6 +15,7 @@ import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.ListedStatistics;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.object.RawBytes;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.PageBlocks;
 import java.nio.ByteBuffer;

@@ -17,8 +17,10 @@ import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class Cluster {
     private final Auditors auditors;
     private final List<Machine> machines = new ArrayList<>();
     private final Set<TableName> unencodable = new HashSet<>();
+    private final Map<TableName, Long> mendedAt = new HashMap<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
     private Settings settings;
     private long heapBytes;
@@ -197,8 +200,9 @@ public final class Cluster {
         unencodable.add(table);
     }
 
-    public boolean cannotEncode(TableName table) {
-        return unencodable.contains(table);
+    /** Whether the table's encoding has been broken at any time since this step. */
+    public boolean couldNotEncode(TableName table, long sinceStep) {
+        return unencodable.contains(table) || mendedAt.getOrDefault(table, -1L) >= sinceStep;
     }
 
     boolean isUnencodable(TableDefinition table) {
@@ -210,6 +214,7 @@ public final class Cluster {
         world.note(() -> "== everything heals");
         store.heal();
         network.heal();
+        unencodable.forEach(table -> mendedAt.put(table, world.steps()));
         unencodable.clear();
         slowestTaskMillis = QUICK_TASK_MILLIS;
         choresStarve = false;

@@ -102,7 +102,9 @@ public final class ToyLake implements Lake {
         List<Upload> uploads = new ArrayList<>();
         for (long[] part : List.of(Arrays.copyOfRange(ids, 0, cut), Arrays.copyOfRange(ids, cut, ids.length))) {
             if (part.length > 0) {
-                var upload = new Upload(keyPrefix + (effort == Effort.COPY ? RAW : "") + "d" + files.size() + DATA_SUFFIX, dataFileOf(part));
+                var upload = new Upload(
+                        keyPrefix + (effort == Effort.COPY ? RAW : "") + "d" + files.size() + DATA_SUFFIX,
+                        dataFileOf(part));
                 uploads.add(upload);
                 files.add(new DataFile(upload.key(), part.length, upload.bytes().length, new byte[0]));
             }
@@ -267,7 +269,7 @@ public final class ToyLake implements Lake {
             return Upkeep.RENEWAL;
         }
         Upkeep ifTidy = isRaw(base.metadataKey()) ? Upkeep.SHRINKING : Upkeep.NONE;
-return base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
+        return base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
     }
 
     /** Whether a copying pass made this file, or one of this version's. */
@@ -322,7 +324,8 @@ return base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
     }
 
     private static Version version(Metadata metadata, Timeline timeline, String keyPrefix, List<String> obsolete) {
-        String key = keyPrefix + (metadata.files().stream().anyMatch(ToyLake::isRaw) ? RAW : "") + "version" + METADATA_SUFFIX;
+        String key = keyPrefix + (metadata.files().stream().anyMatch(ToyLake::isRaw) ? RAW : "") + "version"
+                + METADATA_SUFFIX;
         Long snapshotId = metadata.added().isEmpty()
                         && metadata.files().isEmpty()
                         && metadata.removed().isEmpty()

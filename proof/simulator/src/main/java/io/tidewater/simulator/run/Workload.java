@@ -366,7 +366,7 @@ final class Workload {
             }
             case TRANSACTION_FENCED, COMMIT_FORGOTTEN -> action == Action.COMMIT || losses.hasStoppedStreams(table);
             // Staged rows are encoded before they are acknowledged.
-            case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.cannotEncode(table);
+            case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.couldNotEncode(table, named);
             case NO_SUCH_TRANSACTION -> undone;
             // Parts are kept for only a few seconds here.
             case NO_SUCH_PART -> action == Action.COMMIT;

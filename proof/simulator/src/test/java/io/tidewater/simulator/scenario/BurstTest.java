@@ -1,7 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.simulator.lake.ToyLake;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.checkpoint.Receipt;
@@ -13,6 +11,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -54,14 +54,22 @@ class BurstTest {
     void tablesThatABurstLeftRawGetOneRoundEachOnceTheyRest() {
         try (var story = new Story(Story.hasty().workers(3).mergeAge(Duration.ofSeconds(20)), 1)) {
             List<TableName> tables = createWithRows(story, 12);
-            Predicate<TableName> isRaw = table -> ToyLake.isRaw(
-                    story.cluster.auditors().history().tablet(table, 0).home().base().metadataKey());
-            story.await(Futures.all(tables.stream().map(story.client::checkpoint).toList()));
+            Predicate<TableName> isRaw = table -> ToyLake.isRaw(story.cluster
+                    .auditors()
+                    .history()
+                    .tablet(table, 0)
+                    .home()
+                    .base()
+                    .metadataKey());
+            story.await(
+                    Futures.all(tables.stream().map(story.client::checkpoint).toList()));
             long raw = tables.stream().filter(isRaw).count();
             assertThat(raw).isPositive().isEqualTo(story.count(Count.PASSES_COPIED));
 
             story.pass(21);
-            assertThat(story.count(Count.REWRITES)).as("while more commits may come").isZero();
+            assertThat(story.count(Count.REWRITES))
+                    .as("while more commits may come")
+                    .isZero();
             story.restartOwner();
             story.pass(70);
 

@@ -68,7 +68,12 @@ class WholeSealTest {
     }
 
     private Predicate<StoreRequest> inLogOf(int tablet, Class<? extends LogRecord> kind) {
-        String shard = story.cluster.auditors().history().manifestOf(ORDERS, tablet).shard().name();
+        String shard = story.cluster
+                .auditors()
+                .history()
+                .manifestOf(ORDERS, tablet)
+                .shard()
+                .name();
         return story.logging(kind).and(request -> request.key().contains("shards/" + shard + "/"));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard.merge;
 
-import io.tidewater.core.table.Publisher;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -12,6 +11,7 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.table.PublishWaiters;
+import io.tidewater.core.table.Publisher;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +26,7 @@ final class Offerer {
     private final OfferMarks marks;
 
     Offerer(ShardContext context, PublishWaiters waiters, Publisher publisher) {
-this.publisher = publisher;
+        this.publisher = publisher;
         this.context = context;
         this.waiters = waiters;
         this.marks = new OfferMarks(context);
