@@ -88,4 +88,4 @@ def test_so_do_requests_and_commands(tw: Client, table: str, cluster: Cluster) -
     assert run("table", "drop-column", table, "s", "--yes") == 0
 
     assert stored(tw, table) == [{"id": 1, "hook": True, "piped": None}, {"id": 2, "hook": None, "piped": 7}]
-    assert any("a local caller asked for" in log.read_text() for log in cluster.directory.glob("*.log"))
+    assert any("a local caller asks for" in log.read_text() for log in cluster.directory.glob("*.log"))
