@@ -38,4 +38,4 @@ That run lasts 30 s. A node that has run for an hour was not compared, and may b
 
 The trap limits of 0 cost some intrinsics. With the JVM's own limits, a burst threw away nine optimized methods, `SslHandler.wrap` among them, and steady CPU was the same within the noise.
 
-The price of all this is six seconds more for a build, and a longer warm-up.
+The price of all this is six seconds more for a build, and 3.5 s more of warming up on four cores. A node that has already taken 10 s stops after its fifth burst.

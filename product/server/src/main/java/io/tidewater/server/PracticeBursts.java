@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.scan.Scan;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,11 +19,16 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Appends to a hundred new tables, and has a job for each checkpoint it and read it, all at once and over and over. */
+/** Appends to a hundred new tables, and has a job for each checkpoint it and sometimes read it, all at once and over and over. */
 final class PracticeBursts {
     private static final int TABLES = 100;
     private static final int BATCHES = 2;
     private static final int BURSTS_A_READ = 5;
+
+    /** These load the classes. A node that is short of cores plays no more of them once its patience has run out. */
+    private static final int LEAST_BURSTS = 5;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final int ROWS = 40;
     private static final Schema SCHEMA = Schema.parse(
             "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
@@ -47,7 +53,8 @@ final class PracticeBursts {
                 writers.add(client.stream(tables.get(i), "writer"));
             }
             long read = 0;
-            for (int burst = 0; burst < bursts; burst++) {
+            long latest = System.nanoTime() + PATIENCE.toNanos();
+            for (int burst = 0; burst < bursts && (burst < LEAST_BURSTS || System.nanoTime() - latest < 0); burst++) {
                 for (int batch = 0; batch < BATCHES; batch++) {
                     RowBatch rows = someRows();
                     writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
