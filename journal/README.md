@@ -28,6 +28,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### A shard's streams, packs and merges
 
+- [A limit on a namespace's rate that holds for the whole cluster](decisions/shard/a-limit-for-the-cluster.md)
 - [Timers look only at tablets that have changed or fallen due](decisions/shard/agendas.md)
 - [Making a backlog cheap](decisions/shard/backlogs.md) (of an unreleased commit)
 - [Encoding a row once](decisions/shard/encoding-once.md) When is a row encoded?
@@ -46,14 +47,19 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Changing and publishing tables
 
+- [Renaming and dropping columns, through one way to change a definition](decisions/table/changing-a-definition.md)
+- [Deleting and replacing rows: cuts between commits, and rounds that split and then drop](decisions/table/cuts-and-sifting.md)
 - [Fewer PUTs for a merge](decisions/table/fewer-puts.md) Can a commit take under four PUTs?
+- [Columns that writers bring, without a rewrite for each](decisions/table/gained-columns.md)
 - [Keeping hours of snapshots without paying for them at each commit](decisions/table/history-by-time.md) How are hours of snapshots kept cheaply?
 - [Publishing background merges lazily](decisions/table/lazy-publishing.md) Why do background merges share a version? (superseded)
 - [Every change to a base table is a `TableChange`, and one path rewrites files](decisions/table/one-door-for-changes.md)
+- [Changing a table's partitioning, and sorting its files](decisions/table/partitioning-and-sorting.md)
 - [Removing rows](decisions/table/removing-rows.md) (of an unreleased commit)
+- [Retention is a table's own rule, by field id and by two clocks](decisions/table/retention.md)
 - [The rows since a receipt](decisions/table/rows-since-a-receipt.md) (of an unreleased commit)
 - [Schema drift](decisions/table/schema-drift.md) (of an unreleased commit)
-- [Sealing from the home](decisions/table/sealing-from-the-home.md) (of an unreleased commit)
+- [Sealing from the home](decisions/table/sealing-from-the-home.md)
 - [The rows since a position: stamps in files, and timelines across restores](decisions/table/stamps-and-timelines.md)
 - [A folder for each table, in any bucket](decisions/table/table-folders.md) Where do a table's files lie?
 - [Maintaining 30,000 tables on a request budget](decisions/table/table-maintenance.md) When are files compacted? (superseded in part)
@@ -67,6 +73,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One rule for placement](decisions/control/offered-load.md) When does a shard move, and who watches whom? (superseded in part)
 - [One placer and a stored map, in place of ten judges](decisions/control/one-placer.md)
 - [Placing shards by load](decisions/control/placement.md) How is load evened out? (superseded)
+- [A successor reads the log before it is handed the shard](decisions/control/reading-before-a-hand-over.md)
 - [What kept a recovery from ending](decisions/control/recovering.md) What kept a recovery from ending?
 - [A placement that comes to rest](decisions/control/resting-placement.md) (of an unreleased commit)
 - [A slow node looked like an idle one](decisions/control/shedding.md) Why did a slow node look idle? (superseded)
@@ -74,7 +81,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Thirty nodes on separate machines](decisions/control/thirty-nodes.md) What did it do on thirty machines? (superseded)
 - [Thirty nodes with default settings](decisions/control/thirty-nodes-by-default.md) Why did thirty nodes with default settings fall behind?
 - [Thirty nodes that keep up, and their tail](decisions/control/thirty-nodes-under-load.md) (of an unreleased commit)
+- [Two questions that only separate machines can answer](decisions/control/two-questions-for-separate-machines.md)
 - [What a fault adds to a wait](decisions/control/what-a-fault-adds.md) (of an unreleased commit)
+- [What kept a slow node from being relieved](decisions/control/what-kept-a-slow-node-from-relief.md)
+- [What a starved or flooded cluster spends its time on](decisions/control/when-every-node-is-starved.md)
 
 ### Object stores
 
@@ -99,6 +109,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [A receipt's DuckDB relation reads its files on demand](decisions/readers/duckdb-over-files.md)
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
+- [Engines read without keys, by remote signing](decisions/readers/remote-signing.md)
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
 - [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md)
 
@@ -126,8 +137,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### The node's port, threads and monitoring
 
 - [Cheaper handshakes](decisions/server/cheaper-handshakes.md) (of an unreleased commit)
+- [What belongs in the node, and what in the manifest](decisions/server/kubernetes.md)
 - [Keeping appends quick while passes take every core](decisions/server/node-threads.md) How do appends stay quick while passes take every core? (superseded in part)
+- [One tree of memory pools, with a checked total](decisions/server/one-tree-of-memory.md)
+- [Tokens and certificates reload by comparing text](decisions/server/reloading.md)
 - [What a node refuses, and where](decisions/server/request-limits.md) What does a node refuse, and where? (superseded in part)
+- [Seeing a table's size and rate, and naming the busiest, among a million tables](decisions/server/seeing-tables.md)
 
 ### Backups, restores and lost objects
 
@@ -135,14 +150,18 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A backup reads the logs as a standby does, and keeps tables](decisions/repair/backup-reads-the-logs.md)
 - [`accept-loss --restored` is gone, and which of its guards stay](decisions/repair/no-restore-in-place.md)
 - [A restore makes a new cluster](decisions/repair/restore-makes-a-new-cluster.md)
+- [Restoring one table into a running cluster, through the front door](decisions/repair/restoring-one-table.md)
 
 ### Speed
 
+- [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
 - [The append's way from the socket to the log](decisions/speed/append-path.md) (of an unreleased commit)
 - [The baseline](decisions/speed/baseline.md) What did the first working version do? (superseded)
 - [What a burst spent its cores on, besides merging](decisions/speed/burst-overheads.md) What did a burst spend besides merging? (superseded in part)
 - [A burst on a cold JVM](decisions/speed/cold-jvm.md) What does uncompiled code cost? (superseded in part)
+- [A node's code is optimized before its first burst: less inlining, and a better training run](decisions/speed/compiling-a-node.md)
+- [Who gets the cores in a burst: handshakes first, passes on every core, and the compiler last](decisions/speed/cores-in-a-burst.md)
 - [What a row costs once it is logged](decisions/speed/cost-of-a-row.md) (of an unreleased commit)
 - [What the fixes cost together](decisions/speed/cost-of-the-fixes.md) What did the bugs' fixes cost together?
 - [Measuring a real deployment](decisions/speed/deployed-bench.md) What do TLS, partitions and a strict store cost?
@@ -157,6 +176,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Where the remaining time goes](decisions/speed/remaining-time.md) Why did that release miss some targets? (superseded)
 - [Python's small appends skip Arrow, and its wide ones check each column once](decisions/speed/small-appends-in-python.md)
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
+- [A checkpoint's pass leaves pages raw while cores are scarce](decisions/speed/the-copying-pass.md)
 - [The ported speed work, together](decisions/speed/the-ports-together.md) What did the pieces taken from 6928d7d3 gain in a whole cluster, beside format 3's fixes?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
 - [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
@@ -171,6 +191,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
 - [The history check, on batch jobs, the placer and logs that move](decisions/testing/history-check-of-batch-jobs.md)
+- [The history check, on deletes, replacements, retention and changed columns](decisions/testing/history-check-of-removals.md)
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
@@ -212,6 +233,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
 - [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
 - [A split under a long queue of batches took part of a node's row memory for good](bugs/shard/queue-behind-large-batch-overflows.md)
+- [On a slow cluster, an open that was sent again and again never finished](bugs/shard/retried-opens-never-finished.md)
 - [On four buckets, one slow bucket could still fill the memory of large passes](bugs/shard/slow-bucket-fills-the-room-by-many-routes.md)
 - [A bucket that was slow, but answered, held up the tables of other buckets](bugs/shard/slow-bucket-holds-up-the-others.md)
 - [One sparse table that could not upload held up every checkpoint by 30 s](bugs/shard/sparse-pass-holds-up-the-others.md)
@@ -219,6 +241,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Changing and publishing tables
 
+- [A table whose bucket was down could not be dropped, and its name not used again](bugs/table/drop-waited-for-a-lost-bucket.md)
 - [A repeat of a holder's earlier commit was told that it was not stored](bugs/table/earlier-commit-called-not-stored.md)
 - [K8: a look-up that could not get its version in 3 s answered with the last one](bugs/table/k8-stale-look-up.md)
 - [K9: with every node down, the stored table could be an hour old](bugs/table/k9-stored-table-an-hour-old.md)
@@ -234,6 +257,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [One bucket's outage stopped the maintenance of other buckets' tables](bugs/table/round-waits-for-a-lost-log.md)
+- [Small files piled up in a table of many wide partitions](bugs/table/small-files-pile-up.md)
 - [Three answers of success that left rows out](bugs/table/success-that-left-rows-out.md)
 - [A change of owner made an unread table miss its version](bugs/table/unread-version-skipped-by-restart.md)
 - [A node with a wrong clock emptied a table's history](bugs/table/wrong-clock-empties-history.md)
@@ -278,6 +302,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A pod's token was posted to the store](bugs/store/pod-token-sent-to-the-store.md)
 - [The probe passed a store whose put-if-absent was a look and then a write](bugs/store/put-if-absent-that-is-not-atomic.md)
 - [A bucket that came back stayed unusable while the first was down](bugs/store/returning-bucket-waits-for-the-first.md)
+- [One slow listing let a wrong clock through](bugs/store/slow-listing-loosened-the-stores-clock.md)
 - [A 200 from the store was believed, whatever came with it](bugs/store/success-without-proof.md)
 - [One table that the store throttled held up its namespace's checkpoints for minutes](bugs/store/throttled-table-starves-its-namespace.md)
 - [One node with a typo in the first bucket's URL damaged the running cluster](bugs/store/typo-in-first-bucket.md)
@@ -435,6 +460,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A stream's asks were granted backwards, and it stood still for 30 s](bugs/server/asks-granted-backwards.md)
 - [A JSON call full of rows ended a small node](bugs/server/base64-rows-end-a-small-node.md)
 - [An `Error` in a step that nobody waited for vanished, and its work hung](bugs/server/errors-vanish-in-futures.md)
+- [A version that expired during a request was taken for damage](bugs/server/expired-version-taken-for-damage.md)
 - [A log that could not be trimmed, and maintenance that always failed, showed as healthy](bugs/server/failing-upkeep-looks-healthy.md)
 - [A forwarded request with many appends to one stream had no deadline](bugs/server/forwarded-appends-have-no-deadline.md)
 - [A frozen node's one very large reply left no room for another](bugs/server/frozen-peer-holds-a-large-reply.md)
@@ -500,6 +526,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A trash list that landed while its permit was being dropped left its garbage for ever](bugs/repair/permit-dropped-under-a-late-list.md)
 - [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md) (superseded)
 - [A scan that spanned `accept-loss` left out rows that had not been given up](bugs/repair/scan-across-an-accepted-loss.md)
+- [A slow backup read a busy table of several tablets many times over](bugs/repair/slow-backup-reads-a-busy-table-again.md)
 - [`verify` found faults that were none](bugs/repair/verify-finds-false-faults.md)
 - [`verify` read none of a table's data while a history segment was missing](bugs/repair/verify-stops-at-a-history-segment.md)
 - [A node that was paused while taking a child served it after a restore had undone the split](bugs/repair/woken-node-claims-an-undone-child.md)
@@ -513,5 +540,6 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K33: a test's MinIO did not start, and two test clusters could pick one port](bugs/testing/k33-test-ports.md)
 - [K34 and K36: tests that had been loosened, deleted or skipped](bugs/testing/k34-limits-that-were-loosened.md)
 - [K35: in CI the history check met few faults, and judged neither deletion nor waits](bugs/testing/k35-history-check-in-ci.md)
+- [The history check wanted uploads deleted that the guarantees let stay](bugs/testing/late-uploads-failed-the-history-check.md)
 - [One seed of the simulator gave two histories](bugs/testing/one-seed-two-histories.md)
 - [X36: checkpoints from the command line could not trip the alert for slow ones](bugs/testing/x36-short-polls-hid-slow-checkpoints.md)
