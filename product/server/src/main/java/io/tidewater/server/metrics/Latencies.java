@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Ticker;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
@@ -47,7 +48,7 @@ public final class Latencies {
         checkpoints = histogram(
                 registry,
                 "tidewater_checkpoint_wait_seconds",
-                "How long a checkpoint had waited, at each answer to its watch on the table's home");
+                "How long a checkpoint had waited, at its receipt and at each answer to its watch on the table's home");
     }
 
     /** Gives the same future back. */
@@ -58,12 +59,18 @@ public final class Latencies {
                     recordAppend(clock.read() - beganNanos);
                 }
             });
+        } else if (call instanceof Call.Seal seal && seal.tablet() == 0 && seal.trigger()) {
+            reply.thenAccept(answer -> {
+                if (answer instanceof Reply.Sealed sealed && sealed.tablets() == 1) {
+                    recordSeal(sealed, beganNanos);
+                }
+            });
         } else if (call instanceof Call.Watch watch && watch.tablet() == 0 && watch.waitMillis() > 0) {
             var awaited = new Awaited(watch.tableId(), watch.generations());
             long firstNanos = Objects.requireNonNullElse(unfinished.getIfPresent(awaited), beganNanos);
             reply.thenAccept(answer -> {
                 if (answer instanceof Reply.Progress progress) {
-                    recordWait(awaited, firstNanos, progress);
+                    recordWait(awaited, firstNanos, progress.state() == Reply.Progress.State.DONE);
                 }
             });
         }
@@ -80,11 +87,22 @@ public final class Latencies {
         return recentCheckpointMillis.getIntervalHistogram();
     }
 
-    private void recordWait(Awaited awaited, long beganNanos, Reply.Progress progress) {
+    /** The seal of a table's only tablet waits briefly for the receipt, so most checkpoints send no watch. */
+    private void recordSeal(Reply.Sealed sealed, long beganNanos) {
+        var awaited = new Awaited(sealed.tableId(), List.of(sealed.generation()));
+        Receipt receipt = sealed.receipt();
+        if (receipt != null && Receipt.reaches(receipt.published(), awaited.generations())) {
+            recordWait(awaited, beganNanos, true);
+        } else {
+            unfinished.put(awaited, beganNanos);
+        }
+    }
+
+    private void recordWait(Awaited awaited, long beganNanos, boolean done) {
         long nanos = clock.read() - beganNanos;
         checkpoints.observe(nanos / 1e9);
         recentCheckpointMillis.recordValue(nanos / 1_000_000);
-        if (progress.state() == Reply.Progress.State.DONE) {
+        if (done) {
             unfinished.invalidate(awaited);
         } else {
             unfinished.put(awaited, beganNanos);
