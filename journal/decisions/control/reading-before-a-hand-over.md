@@ -26,3 +26,6 @@ I first thought of making the successor the standby. But a standby waits 6 s bef
 
 That bad run was on a machine so crowded that the load filled the nodes' cores before any restart. So the next had half the load and no burst at second 45, which used the cores as much as the first run had.
 Its p99 was 0.44 s, and 0.96 s afterwards. Takeovers took 0.15 to 0.7 s. The three changes were measured only together.
+
+The whole scenario, with six nodes on a quiet machine, then gave 0.91 s, and 1.01 s afterwards. An earlier run like it had given 1.9 and 5.5 s.
+The price is slower growth: the cluster of `ScaleTest` took 17 s to settle, where it had taken 9.

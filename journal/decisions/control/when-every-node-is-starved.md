@@ -18,7 +18,7 @@ The simulated `all-crawl` served 52%. I added up its processor time by kind. Req
 The last is in "Try slowing a starved node's log writes and heartbeats". Longer gathering alone gained nothing (58%). Slower beats could get a single busy node taken for dead.
 
 **Real nodes did not follow.** On a crowded machine they served 15% before, and 12 and 16% with the last row. The normal load there took 1.7 to 2.0 of their two cores, so the crawl left them
-a quarter of their need, and not a third. A profile showed where that went.
+a quarter of their need, and not a third. A quiet machine served 20% as kept, against 19% before. A profile on the crowded one showed where the time went.
 
 | share | what |
 | --- | --- |

@@ -38,4 +38,4 @@ and with those prices the simulated one had far too little capacity. The final o
 - `Door` is a model of the server's limit on connections, and must be changed with it.
 - A calm run of 30 nodes took 140 s on a busy machine, and 3.3 GB. With 300 nodes and `-DbatchBytes=30`, two tries were stopped after 9 and 6 minutes,
   before the shards had settled. The second had reached 4.9 GB. Most stack samples were in the nodes' own
-  membership, directory and status code.
+  membership, directory and status code. [A later try](../control/many-small-nodes-in-trouble.md) showed that they were only slow.
