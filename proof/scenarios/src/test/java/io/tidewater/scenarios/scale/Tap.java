@@ -66,6 +66,9 @@ final class Tap {
         for (int i = 0; i < replies.size(); i++) {
             if (replies.get(i) instanceof Reply.Sealed sealed && calls.get(i) instanceof Call.Seal seal) {
                 firstTicket.putIfAbsent(seal.tablet(), sealed.generation());
+                for (int tablet = 1; sealed.generations() != null && tablet < sealed.tablets(); tablet++) {
+                    firstTicket.putIfAbsent(tablet, sealed.generations().get(tablet));
+                }
             } else if (replies.get(i) instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY) {
                 rejections++;
             }
