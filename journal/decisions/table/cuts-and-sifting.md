@@ -73,3 +73,10 @@ A burst is 500 checkpoints of 2,000 rows each, from one client. Twelve were time
 | rounds give way | median alone | beside a delete |
 | --- | --- | --- |
 | as chosen | 0.91 s (0.81 to 1.08) | 0.90 s (0.74 to 1.12) |
+| never | 0.94 s (0.73 to 1.21) | 0.92 s (0.73 to 1.25) |
+
+So giving way gained nothing that this could measure. A delete computes on one thread of low priority, and this store has no narrow link. It stays for the case that was not run,
+a burst that fills the link, and because the earlier design, which lacked it, made a full burst 1.23 times as long.
+
+On two nodes and the same three cores, 200 small tables each committed a replacement at once in 2.2 to 4.9 s. Fifty deletes from one small table take turns, and took 22 s together,
+so many ids belong in one filter. Four deletes at once, from tables of 150 MB each, fitted two heaps of 384 MiB.
