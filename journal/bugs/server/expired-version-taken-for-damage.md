@@ -18,6 +18,9 @@ With the default of an hour that takes a long pause. The check sets 8 s, and tha
 
 **Test.** `ExpiredVersionTest` has the store miss each kind of object once.
 
+`table_stats` had the same fault, found by reading each new use of the lake. It now confirms its ownership after a failure, and starts again if the version has changed.
+`StatsTest.aVersionThatGoesWhileItsOwnerStandsStillIsNoDamage` got `corrupt` before.
+
 **Wrong guesses.** The failed run was 104 s longer than ours, which suggested a wait that ran out. But it had also made a quarter more commits and counts, so its load had simply lasted longer.
 Ten copies at once were too crowded to show this fault, and showed [another](../shard/retried-opens-never-finished.md). Two runs of 300 s with a `retention` of 1 s showed neither.
 `scripts/test` now ends with the names and evidence of what failed.

@@ -25,6 +25,9 @@ A second column of times is always long past, and the two swap names, so a reten
 | An HTTP handle was stopped for a column that was added after it was opened | The manual now says that it knows such columns, and the check allows it |
 | On three full cores, replacements in tables of about a thousand rows took 5 to 76 s, and deletes up to 178 s, through faults | Reported. The check sets them no limit but the end of the run |
 
+No run lost, doubled or brought back a row, or put a value in another column. There were eleven whole runs, of 100 to 670 s. One had a flood of 2.9 million rows, ballast and `--erasure`.
+The five that followed the fix passed. The checks are shown to catch falsified records, but no broken build was run against them.
+
 ## Not judged
 
 The Python and Java clients' and the command line's calls for these features, Spark and Polars, replacements with no rows, deletes of more than one round, gained columns,

@@ -1,6 +1,7 @@
 package io.tidewater.core.shard;
 
 import io.tidewater.api.table.Activity;
+import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
@@ -49,7 +50,7 @@ final class StatsCalls {
                                                 context.manifest().incarnation())))
                                         .toList())
                         .thenCompose(others -> lookup.expected(home.ref(), _ -> others.isEmpty())
-                                .thenCompose(_ -> addUp(home, others))));
+                                .thenCompose(_ -> addUp(call, home, others))));
     }
 
     CompletableFuture<Reply> ofTablet(Call.MeasureTablet call) {
@@ -82,15 +83,20 @@ final class StatsCalls {
                 namespaces.members().toList());
     }
 
-    private CompletableFuture<Reply> addUp(Tablet home, List<Reply.TabletMeasure> others) {
+    private CompletableFuture<Reply> addUp(Call.TableStats call, Tablet home, List<Reply.TabletMeasure> others) {
         List<Long> published = home.home().published();
         Activity all = IntStream.range(0, published.size())
                 .mapToObj(
                         index -> pendingAfter(published.get(index), index == 0 ? measure(home) : others.get(index - 1)))
                 .reduce(Activity::plus)
                 .orElseThrow();
-        return context.resume(context.env().lake().totalsOf(home.home().base()))
-                .thenApply(base -> new Reply.Stats(base.rows() + all.pendingRows(), base.bytes(), base.files(), all));
+        BaseTable read = home.home().base();
+        return context.resume(context.env().lake().totalsOf(read))
+                .<Reply>thenApply(
+                        base -> new Reply.Stats(base.rows() + all.pendingRows(), base.bytes(), base.files(), all))
+                // The version may have expired meanwhile, which is no damage.
+                .exceptionallyCompose(failure -> lookup.confirmed(home.ref())
+                        .thenCompose(now -> now.home().base().equals(read) ? Futures.failed(failure) : ofTable(call)));
     }
 
     private Reply.TabletMeasure measure(Tablet tablet) {

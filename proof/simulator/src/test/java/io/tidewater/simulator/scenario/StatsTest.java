@@ -4,6 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
@@ -47,6 +48,35 @@ class StatsTest {
                 .containsOnly(20L);
         assertRows(20, 0);
         assertThat(stats().activity().behindMillis()).isZero();
+    }
+
+    @Test
+    void aVersionThatGoesWhileItsOwnerStandsStillIsNoDamage() {
+        story.write(5);
+        story.checkpoint();
+        story.pass(5);
+        Machine old = story.owner();
+        String key = story.tablet(0).home().base().metadataKey();
+        var read = story.hold(Story.sentBy(old).and(request -> request.key().equals(key)));
+        var asked = story.ask(old, new Call.TableStats(ORDERS));
+        story.untilHit(read);
+
+        story.freezeOwner();
+        story.write(5);
+        story.checkpoint();
+        story.until(() -> !story.cluster.store().objects().containsKey(key));
+        // Or it might first learn that it has lost the shard.
+        story.estrange(old);
+        story.hold(Story.sentBy(old).and(request -> !request.key().equals(key)));
+        read.lift();
+        old.wake();
+        story.pass(1);
+        story.cluster.heal();
+
+        assertThat(story.await(asked))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.MOVED));
     }
 
     @Test
