@@ -103,7 +103,7 @@ public final class Expirer {
             plan = new Plan(retention, loop().nanoTime() + intervalOf(retention).toNanos());
             plans.put(tablet, plan);
         }
-        return nowMillis + TimeUnit.NANOSECONDS.toMillis(plan.dueNanos - loop().nanoTime());
+        return running.contains(tablet) ? Agenda.NEXT_ROUND : nowMillis + TimeUnit.NANOSECONDS.toMillis(plan.dueNanos - loop().nanoTime());
     }
 
     /** Either clock may be ahead, so a row goes only once both say that it is due. It returns false if the store's is not known. */
@@ -149,6 +149,10 @@ public final class Expirer {
     private void ended(Tablet home, @Nullable Throwable failure) {
         ErrorCode code =
                 failure == null ? null : TidewaterException.from(failure).code();
+        if (code == ErrorCode.SCHEMA_CONFLICT) {
+            // The column has been renamed, so the next round starts again under its new name.
+            plans.remove(home);
+        }
         if (code == ErrorCode.CORRUPT
                 && retentionOf(home) != null
                 && context.log().isOpen()) {

@@ -13,6 +13,7 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.Rule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -69,9 +70,7 @@ class RetentionTest {
     @Test
     void aRoundThatIsUnderWayRemovesNothingOnceTheRetentionIsLonger() {
         fill();
-        var pieces = story.hold(request -> request.puts()
-                && request.key().startsWith(TableFolders.ALL)
-                && !request.key().endsWith(ToyLake.METADATA_SUFFIX));
+        var pieces = holdPieces();
         keep(20);
         story.untilHit(pieces);
 
@@ -80,6 +79,25 @@ class RetentionTest {
         story.pass(10);
 
         assertThat(rows()).isEqualTo(ROWS);
+    }
+
+    @Test
+    void anExpiryThatARenameEndsBeginsAgainWithoutWaitingForTheNextLook() {
+        long first = fill();
+        story.pass(550);
+        var pieces = holdPieces();
+        var ahead = story.client.delete(EVENTS, first, first);
+        story.untilHit(pieces);
+        keep(480);
+        story.pass(1);
+
+        story.await(tables.change(EVENTS, new DefinitionChange.RenameColumn("at", "seen")));
+        pieces.lift();
+        story.await(ahead);
+        // Looks are 30 s apart.
+        story.pass(10);
+
+        assertThat(rows()).isZero();
     }
 
     @Test
@@ -96,6 +114,12 @@ class RetentionTest {
 
         assertThat(drop.exceptionNow()).hasMessageContaining("retention goes by it");
         story.until(() -> story.count(Counters.Count.EXPIRED_ROWS) == ROWS);
+    }
+
+    private Rule<?, ?> holdPieces() {
+        return story.hold(request -> request.puts()
+                && request.key().startsWith(TableFolders.ALL)
+                && !request.key().endsWith(ToyLake.METADATA_SUFFIX));
     }
 
     /** Gives the first row's id. */
