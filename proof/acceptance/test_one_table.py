@@ -78,8 +78,10 @@ def test_a_table_comes_back_whole_or_not_at_all_and_its_jobs_resume(frail: Frail
             assert (stream.cursor, out.cursor) == ("at-5", "monday")
             stream.append([{"id": 53}])
             out.commit("tuesday")
-        frail.run(*RESTORE)
+        assert b"nothing was changed" in frail.run(*RESTORE).stdout
         assert client.scan(TABLE).count() == 21
+        client.delete(TABLE, "id < 20")
+        assert b"has lost rows since" in frail.run(*RESTORE, expect=1).stderr
 
     frail.run("table", "create", "back.twin", "--like", TABLE, "--if-not-exists")
     assert frail.run("checkpoint", "--namespace", "back").stdout.count(b"readable until") == 2

@@ -120,13 +120,21 @@ public final class RestoreCommand extends Action {
                     session, terminal, target, asOf == null ? null : "the backup of " + Instant.ofEpochMilli(asOf));
             TableRestore.Staged staged = Futures.await(OneTable.read(source, name, shop, restore::stage));
             restore.commit(staged);
+            var result = new TableReport(target, staged.rows(), asOf);
+            if (staged.writer() == null) {
+                return report(
+                        terminal,
+                        result,
+                        "An earlier run restored " + target + " from this backup, so nothing was changed."
+                                + " To undo what has happened to it since, drop it first.");
+            }
             if (staged.source().rules().retention() != null) {
                 terminal.note(
                         "Its retention was left off, so that no restored row expires. See `tidewater table retention`.");
             }
             return report(
                     terminal,
-                    new TableReport(target, staged.rows(), asOf),
+                    result,
                     "Restored " + name + (target.equals(name) ? "" : " as " + target) + " with "
                             + Words.counted(staged.rows(), "row")
                             + (asOf == null ? "" : ", as of " + Units.instant(asOf)) + ".");

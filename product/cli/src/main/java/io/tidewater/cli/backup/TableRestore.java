@@ -52,7 +52,14 @@ record TableRestore(
                 .filter(each -> each.name().equals(name))
                 .findFirst();
         if (backup != null && earlier.filter(run -> backup.equals(run.cursor())).isPresent()) {
-            return new Staged(null, earlier.orElseThrow().rows(), model);
+            long restored = earlier.orElseThrow().rows();
+            if (session.await(tables.stats(target)).rows() < restored) {
+                throw new TidewaterException(
+                        ErrorCode.TABLE_EXISTS,
+                        "table \"" + target + "\" was restored from this backup, and has lost rows since."
+                                + " Give another name with --as, or drop it first");
+            }
+            return new Staged(null, restored, model);
         }
         if (!creation.isNew()
                 && !(isShapedLike(table, model)
