@@ -131,6 +131,12 @@ public record Schema(List<Field> fields) {
 
     /** This schema with another name for a column, or for the field at a path. */
     public Schema renameColumn(String path, String name) {
+        String parent = String.join(".", pathOf(path).parents()) + ".";
+        if (!pathOf(path).parents().isEmpty() && name.startsWith(parent)) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "give the new name without the path: " + Lexer.show(name.substring(parent.length())));
+        }
         return new Schema(pathOf(path).replace(fields, field -> List.of(field.withName(name)))).validate();
     }
 

@@ -24,6 +24,15 @@ class SchemaTest {
     }
 
     @Test
+    void aPathIsNotTakenForANestedFieldsNewName() {
+        Schema schema = Schema.parse("buyer struct<name string>");
+
+        assertThatThrownBy(() -> schema.renameColumn("buyer.name", "buyer.surname"))
+                .hasMessageContaining("without the path: \"surname\"");
+        assertThat(schema.renameColumn("buyer.name", "no.")).hasToString("buyer struct<\"no.\" string>");
+    }
+
+    @Test
     void travelsAsIcebergsJsonWithIcebergsIds() throws IOException {
         Schema schema = Schema.parse(COLUMNS);
 
