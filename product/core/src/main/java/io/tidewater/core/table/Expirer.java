@@ -103,7 +103,9 @@ public final class Expirer {
             plan = new Plan(retention, loop().nanoTime() + intervalOf(retention).toNanos());
             plans.put(tablet, plan);
         }
-        return running.contains(tablet) ? Agenda.NEXT_ROUND : nowMillis + TimeUnit.NANOSECONDS.toMillis(plan.dueNanos - loop().nanoTime());
+        return running.contains(tablet)
+                ? Agenda.NEXT_ROUND
+                : nowMillis + TimeUnit.NANOSECONDS.toMillis(plan.dueNanos - loop().nanoTime());
     }
 
     /** Either clock may be ahead, so a row goes only once both say that it is due. It returns false if the store's is not known. */
