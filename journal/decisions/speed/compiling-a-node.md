@@ -33,6 +33,7 @@ I feared that less inlining would lower a node's highest rate. `scripts/trouble 
 | less, and the JVM's own trap limits | 350,000 | 3.48 | 0.21 |
 
 That run lasts 30 s. A node that has run for an hour was not compared, and may be a few percent slower than before. `large-batches` was not run.
+[On three Zen 3 nodes](cores-in-a-burst.md#on-three-nodes-no-gain-shows) the steady cores did not fall, and these flags were not timed alone there.
 
 ## Left as it is
 

@@ -39,6 +39,21 @@ A table of `full` has ten times the ranges.
 
 **Bundles of certificates are read through a buffer.** The JDK reads them by the byte, which took 172 ms before a job's first read from the store.
 
+## On three nodes, no gain shows
+
+`--deployed --check 0/50`, alternately, on a calm 32-core Zen 3 machine with the store in memory. The later build has all other work since the release too. Every run passed its checks. Times are in ms.
+
+| | `dense`, 7fb5a260 | `dense`, 1029a3c1 | `dense-kill`, 7fb5a260 | `dense-kill`, 1029a3c1 |
+| --- | --- | --- | --- | --- |
+| checkpoint p99 | 1,793; 1,979 | 2,163 (limited by the blob service); 1,909 | 2,855 | 3,234 |
+| append p99 | 351; 337 | 469; 319 | 782 | 1,511 |
+| longest write gap | 651; 962 | 832; 460 | 2,004 | 2,914 |
+| steady cores | 3.56; 3.15 | 3.57; 3.47 | 3.14 | 3.61 |
+| CPU for each checkpoint | 7.5; 9.6 | 7.2; 7.0 | 6.8 | 7.2 |
+
+**The burst is no quicker, and the steady cores and the takeover may be worse.** One Zen 5 node had gone from 1,193 (one run) to between 868 and 984. I did not find why that does not carry over.
+Time these next, each alone on three nodes: the limits on inlining, and the bound threads with the compiler at nice 15, which may starve it in a takeover.
+
 ## What did not help
 
 | option | result |
