@@ -125,19 +125,26 @@ class OutdatedFilesTest {
     }
 
     @Test
-    void settledFilesGainItToo() {
+    void settledAndShelvedFilesRestUntilTheyGainItToo() {
         var table = new TestTable("name string not null", "name");
+        int rowsOfALargeFile = 2_000_000;
+        table.append(Rows.of(table.schema(), rowsOfALargeFile, _ -> List.of("")));
         for (int commit = 0; commit < 32; commit++) {
             table.append(Rows.of(table.schema(), 20, _ -> List.of("x".repeat(10_000) + nextId++)));
             table.maintain();
         }
-        assertThat(table.icebergKeys()).anyMatch(key -> key.endsWith(".shelf.avro"));
+        table.store.forgetReads();
+        table.finish(table.startRewrite());
+        for (String kind : List.of(".settled.avro", ".shelf.avro")) {
+            assertThat(table.icebergKeys()).anyMatch(key -> key.endsWith(kind));
+            assertThat(table.store.reads).noneMatch(key -> key.endsWith(kind));
+        }
 
         table.alter(table.schema().addColumn("status", Type.STRING));
         table.maintain();
 
-        assertThat(highestIds(table)).hasSize(nextId).containsOnly(2);
-        assertThat(table.rewrittenRows).isEqualTo(nextId);
+        assertThat(highestIds(table)).hasSize(nextId + 1).containsOnly(2);
+        assertThat(table.rewrittenRows).isEqualTo(nextId + rowsOfALargeFile);
     }
 
     @Test

@@ -327,7 +327,8 @@ final class Workload {
     /** {@code named} is the step at which the operation, or the stream or ticket that it uses, first named the table. */
     private <T> void track(
             Action action, Client client, TableName table, long named, CompletableFuture<T> outcome, Consumer<T> then) {
-        String what = action + " of " + table + " by " + client.host() + " from step " + world.steps();
+        long began = world.steps();
+        String what = action + " of " + table + " by " + client.host() + " from step " + began;
         world.note(() -> what);
         unfinished.add(new Operation(action, client, table, what, outcome));
         outcome.whenComplete((value, thrown) -> {
@@ -341,14 +342,14 @@ final class Workload {
             world.note(() -> what + " failed: " + failure.getMessage());
             world.coverage()
                     .count("failed " + action + " with " + failure.code().wireName());
-            if (!mayFail(action, table, named, contested.containsKey(outcome), failure.code())) {
+            if (!mayFail(action, table, named, began, contested.containsKey(outcome), failure.code())) {
                 world.fail(Promise.EverythingFinishes.broken(what + " failed: " + failure.getMessage())
                         .initCause(failure));
             }
         });
     }
 
-    private boolean mayFail(Action action, TableName table, long named, boolean hadRival, ErrorCode code) {
+    private boolean mayFail(Action action, TableName table, long named, long began, boolean hadRival, ErrorCode code) {
         Losses losses = cluster.auditors().ledger().losses();
         boolean undone = losses.touchedSince(table, named);
         return switch (code) {
@@ -366,7 +367,7 @@ final class Workload {
             }
             case TRANSACTION_FENCED, COMMIT_FORGOTTEN -> action == Action.COMMIT || losses.hasStoppedStreams(table);
             // Staged rows are encoded before they are acknowledged.
-            case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.couldNotEncode(table, named);
+            case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.couldNotEncode(table, began);
             case NO_SUCH_TRANSACTION -> undone;
             // Parts are kept for only a few seconds here.
             case NO_SUCH_PART -> action == Action.COMMIT;

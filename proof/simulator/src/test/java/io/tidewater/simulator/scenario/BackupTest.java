@@ -48,18 +48,20 @@ class BackupTest {
             CompletableFuture<?> backedUp = backups.backUp(slow);
 
             for (int round = 0; round < 100 && !backedUp.isDone(); round++) {
-                var listings = story.hold(request ->
-                        request.sender().equals(slow) && request.key().equals(home));
+                var ofHome = story.hold(request ->
+                        request.sender().equals(slow) && request.key().startsWith(home));
                 for (int checkpoints = 0; checkpoints < 3; checkpoints++) {
                     var others = story.hold(request ->
-                            request.sender().equals(slow) && !request.key().equals(home));
+                            request.sender().equals(slow) && !request.key().startsWith(home));
                     for (int tablet = 0; tablet < TABLETS; tablet++) {
                         story.writeTo(tablet, 1);
                     }
                     story.checkpoint();
                     others.lift();
+                    // The other logs are read to their ends, so a checkpoint parts them from the home on either side.
+                    story.pass(1);
                 }
-                listings.lift();
+                ofHome.lift();
             }
 
             assertThat(backedUp).isCompleted();

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -113,18 +112,17 @@ class TroubleTest {
 
     @Test
     void aNodeThatCrawlsIsRelieved() {
-        assertRelieved(Figures::replacedIn, node -> node.crawl(Duration.ofMillis(15), Duration.ofMillis(85)));
+        assertRelievedAndReplaced(node -> node.crawl(Duration.ofMillis(15), Duration.ofMillis(85)));
     }
 
     @Test
     void aNodeThatStuttersIsRelieved() {
-        // Its last answer may come a whole pause after it has been replaced.
-        assertRelieved(Figures::replacedIn, node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
+        assertRelievedAndReplaced(node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
     }
 
     @Test
     void aNodeWhoseLinkToTheStoreLosesPacketsIsRelieved() {
-        assertRelieved(Figures::relievedIn, node -> node.host().storeLink().lose(0.3));
+        assertRelieved(new Rig(NODES), node -> node.host().storeLink().lose(0.3));
     }
 
     @Test
@@ -146,9 +144,13 @@ class TroubleTest {
         });
     }
 
-    private static void assertRelieved(ToDoubleBiFunction<Figures, Machine> seconds, Consumer<Machine> trouble) {
-        double calmBurst = calmBurst(NODES);
+    private static void assertRelievedAndReplaced(Consumer<Machine> trouble) {
         var rig = new Rig(NODES);
+        assertThat(assertRelieved(rig, trouble).replacedIn(rig.node(1))).as("replaced in").isLessThanOrEqualTo(5);
+    }
+
+    private static Figures assertRelieved(Rig rig, Consumer<Machine> trouble) {
+        double calmBurst = calmBurst(NODES);
         Machine slow = rig.node(1);
         Figures figures = rig.run(() -> {
             rig.blame(slow);
@@ -156,12 +158,13 @@ class TroubleTest {
         });
 
         assertSoftly(limits -> {
-            limits.assertThat(seconds.applyAsDouble(figures, slow))
+            limits.assertThat(figures.relievedIn(slow))
                     .as("relieved in")
                     .isLessThanOrEqualTo(5);
             limits.assertThat(figures.served(AFFECTED)).as("served").isGreaterThanOrEqualTo(0.9);
             limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
         });
+        return figures;
     }
 
     /** The burst's p99 without trouble. */
