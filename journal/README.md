@@ -69,6 +69,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
 - [Telling a slow node from a slow cluster, a slow bucket and a busy node](decisions/control/judging-by-waits.md)
+- [12, 24 and 300 small nodes in trouble, on one machine](decisions/control/many-small-nodes-in-trouble.md)
 - [Membership at 300 nodes](decisions/control/membership-at-scale.md) Can 300 nodes all ping each other? (superseded)
 - [One rule for placement](decisions/control/offered-load.md) When does a shard move, and who watches whom? (superseded in part)
 - [One placer and a stored map, in place of ten judges](decisions/control/one-placer.md)
@@ -197,6 +198,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
+- [A reading of the tests that changed with removals and the speed work](decisions/testing/reading-of-the-tests-for-removals-and-speed.md)
 - [A second reading of the tests that changed with format 3](decisions/testing/second-reading-of-format-3s-tests.md)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
 - [A simulator that runs the real classes](decisions/testing/simulator.md) Why simulate the real classes?

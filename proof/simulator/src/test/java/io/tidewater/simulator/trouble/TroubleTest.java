@@ -146,7 +146,9 @@ class TroubleTest {
 
     private static void assertRelievedAndReplaced(Consumer<Machine> trouble) {
         var rig = new Rig(NODES);
-        assertThat(assertRelieved(rig, trouble).replacedIn(rig.node(1))).as("replaced in").isLessThanOrEqualTo(5);
+        assertThat(assertRelieved(rig, trouble).replacedIn(rig.node(1)))
+                .as("replaced in")
+                .isLessThanOrEqualTo(5);
     }
 
     private static Figures assertRelieved(Rig rig, Consumer<Machine> trouble) {
@@ -158,9 +160,7 @@ class TroubleTest {
         });
 
         assertSoftly(limits -> {
-            limits.assertThat(figures.relievedIn(slow))
-                    .as("relieved in")
-                    .isLessThanOrEqualTo(5);
+            limits.assertThat(figures.relievedIn(slow)).as("relieved in").isLessThanOrEqualTo(5);
             limits.assertThat(figures.served(AFFECTED)).as("served").isGreaterThanOrEqualTo(0.9);
             limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
         });
