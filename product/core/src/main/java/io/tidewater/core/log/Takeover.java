@@ -1,5 +1,6 @@
 package io.tidewater.core.log;
 
+import java.util.stream.Stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -255,7 +256,7 @@ public final class Takeover<S extends LogState> {
      */
     private CompletableFuture<Outcome<S>> confirm(Replay.Result<S> claimed) {
         CompletableFuture<Boolean> founded = replay.isFounded(claimed);
-        CompletableFuture<Void> ancestry = readAncestry(claimed.state(), needsFirstBucket(claimed));
+        CompletableFuture<Void> ancestry = readAncestry(claimed);
         return unlessOvertaken(
                 claimed,
                 () -> env.loop()
@@ -280,22 +281,24 @@ public final class Takeover<S extends LogState> {
      * ancestor whose bucket is down is passed over, but the parent only if the shard has been served before. A loss that
      * undid an earlier split took the parent's log too.
      */
-    private CompletableFuture<Void> readAncestry(S claimed, boolean needsFirstBucket) {
+    private CompletableFuture<Void> readAncestry(Replay.Result<S> replayed) {
+        S claimed = replayed.state();
         long position = claimed.position();
         List<ShardId> ancestors = replay.ancestorsOf(shard);
         if (ancestors.isEmpty()) {
             return Futures.done();
         }
-        CompletableFuture<Boolean> marked = highWater.findMarks(shard).await(needsFirstBucket);
+        CompletableFuture<Boolean> marked = highWater.findMarks(shard).await(needsFirstBucket(replayed));
         CompletableFuture<Void> read = marked.thenRun(() -> {});
         List<Long> claims = claimed.fences();
         String firstClaim = claimed.keyAt(claims.getFirst());
+        Optional<String> nearerProof = proofBesideSnapshot(replayed);
         for (ShardId ancestor : ancestors) {
             CompletableFuture<Long> end = endOf(
                     ancestor,
                     claimed.folder(),
                     () -> ancestor.equals(ancestors.getFirst())
-                            ? wasServed(claims, firstClaim, marked)
+                            ? nearerProof.map(this::isStored).orElseGet(() -> wasServed(claims, firstClaim, marked))
                             : Futures.completed(true));
             // The failure of the furthest ancestor comes first, since it explains those of the others.
             CompletableFuture<Void> nearer = read;
@@ -322,6 +325,28 @@ public final class Takeover<S extends LogState> {
         return env.store()
                 .peek(firstClaim, 0, 1)
                 .thenCombine(marked, (first, hasMark) -> first.isPresent() && (hasRecords || hasMark));
+    }
+
+    /**
+     * What shows the same once the log has left the bucket of its first claim: the object at its snapshot's position, or the first
+     * after the move. An owner that wakes cannot store it again, unless it had stored nothing since the move.
+     */
+    private Optional<String> proofBesideSnapshot(Replay.Result<S> replayed) {
+        S state = replayed.state();
+        String here = state.folder().log();
+        long start = replayed.snapshotPosition();
+        if (state.keyAt(state.fences().getFirst()).startsWith(here) || needsFirstBucket(replayed)) {
+            return Optional.empty();
+        }
+        return Stream.of(start, start + 1)
+                .filter(position -> position == start || !state.fences().contains(position))
+                .map(state::keyAt)
+                .filter(key -> key.startsWith(here))
+                .findFirst();
+    }
+
+    private CompletableFuture<Boolean> isStored(String key) {
+        return env.store().peek(key, 0, 1).thenApply(Optional::isPresent);
     }
 
     /** Gives 0 if the ancestor lies in another bucket, which does not answer, and can be done without. */

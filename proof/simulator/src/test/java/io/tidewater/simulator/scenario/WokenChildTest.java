@@ -1,5 +1,7 @@
 package io.tidewater.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.HashSpace;
@@ -88,6 +90,25 @@ class WokenChildTest {
         pauseAndRestore();
         landOwnersLastUploads();
         bucket.put(first, claim);
+
+        assertTakesNoRowOnWaking(Fate.FAILS);
+    }
+
+    @Test
+    void norDoesOneWhoseLogHasMovedAndWhoseOwnerStoresASnapshotThere() {
+        serveChild();
+        var writer = story.await(story.client.open(TABLE, "mover"));
+        int began = story.cluster.store().bucketOf(Keys.logOf(CHILD));
+        var slow = story.cluster.store().delay(request -> story.cluster.store().bucketOf(request.key()) == began, Duration.ofSeconds(2));
+        for (int i = 0; i < 30 && child().folder().bucket() == null; i++) {
+            story.await(writer.append(1));
+        }
+        slow.lift();
+        story.await(writer.append(1));
+        assertThat(child().folder().bucket()).isNotNull().isNotEqualTo(PARENTS_BUCKET);
+
+        pauseAndRestore();
+        landOwnersLastUploads();
 
         assertTakesNoRowOnWaking(Fate.FAILS);
     }
