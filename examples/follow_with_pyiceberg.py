@@ -7,12 +7,13 @@ import sys
 from pathlib import Path
 
 import pyarrow as pa
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import ArrowScan
 from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.snapshots import Operation
 
-from read_with_pyiceberg import open_catalog
+from catalog_settings import pyiceberg_settings
 
 
 def rows_since(table: Table, position: int | None) -> tuple[pa.Table, int | None]:
@@ -42,7 +43,7 @@ def rows_since(table: Table, position: int | None) -> tuple[pa.Table, int | None
 
 if __name__ == "__main__":
     saved = Path(sys.argv[2])
-    loaded = open_catalog().load_table(sys.argv[1])
+    loaded = RestCatalog("tidewater", **pyiceberg_settings()).load_table(sys.argv[1])
     rows, reached = rows_since(loaded, int(saved.read_text()) if saved.exists() else None)
     print(f"PyIceberg read {rows.num_rows} new rows")
     if reached is not None:
