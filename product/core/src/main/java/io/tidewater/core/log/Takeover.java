@@ -1,6 +1,5 @@
 package io.tidewater.core.log;
 
-import java.util.stream.Stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to become a shard's owner: replay, link, and make sure that the link is real (rules R3 and R4). */

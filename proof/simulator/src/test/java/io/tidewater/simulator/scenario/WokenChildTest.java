@@ -1,7 +1,6 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.HashSpace;
@@ -15,6 +14,7 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
 import io.tidewater.store.Bucket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,10 +96,17 @@ class WokenChildTest {
 
     @Test
     void norDoesOneWhoseLogHasMovedAndWhoseOwnerStoresASnapshotThere() {
+        story.cluster.store().addBucket();
+        story.pass(20);
+        backup = Map.copyOf(story.cluster.store().objects());
         serveChild();
         var writer = story.await(story.client.open(TABLE, "mover"));
-        int began = story.cluster.store().bucketOf(Keys.logOf(CHILD));
-        var slow = story.cluster.store().delay(request -> story.cluster.store().bucketOf(request.key()) == began, Duration.ofSeconds(2));
+        var shunned = List.of(story.cluster.store().bucketOf(Keys.logOf(CHILD)), PARENTS_BUCKET);
+        var slow = story.cluster
+                .store()
+                .delay(
+                        request -> shunned.contains(story.cluster.store().bucketOf(request.key())),
+                        Duration.ofSeconds(2));
         for (int i = 0; i < 30 && child().folder().bucket() == null; i++) {
             story.await(writer.append(1));
         }
