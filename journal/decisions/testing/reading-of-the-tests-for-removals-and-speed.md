@@ -1,7 +1,7 @@
 # A reading of the tests that changed with removals and the speed work
 
 **Problem.** A test may be replaced only by one as strict, and not on its author's word. This is an independent model-run reading of the changes to existing tests,
-checkers and mutation patches from the commit "End scripts/test with a digest of what failed" to "Let the scenarios' tap see a ticket that the home gives whole".
+checkers and mutation patches from the commit "End scripts/test with a digest of what failed" to "Take a moved child without the bucket of its first claim".
 It also read the riskiest changes to the product against the guarantees.
 
 **Method.** It read the diffs, and the code around them where a doubt remained. It ran five mutations against their named tests, the three tests of a slow node's relief on six seeds,
@@ -36,7 +36,9 @@ The stuttering node's first figure moves in steps of 0.8 s, so other draws can t
 | `TroubleTest`, all nodes crawling | It passes, so it is no longer expected to fail, which is stricter. But the simulated node became cheaper: a peer's handshake costs a tenth, and large uploads have their own thread. Both match a real node | Real nodes serve 20% where simulated ones serve over 60%, and no test fails for that |
 
 A further excuse was proposed: "Count a split's child as harmed when every proof of the split is in the lost bucket". It is weaker, and the check that it changes was right.
-The product does wait for a bucket that a shard's log has left. That is a fault of availability, and loses no row.
+The product waited for a bucket that a shard's log had left. The excuse stayed out, and "Take a moved child without the bucket of its first claim" mended the product.
+In that commit the new proof replaces the old one, and after an accepted loss no object lies at the snapshot's position. By reading, a moved child then waits for its parent's dead bucket,
+even if its first claim could be read in a third. That loses no row.
 
 ## As strict, or stricter
 
