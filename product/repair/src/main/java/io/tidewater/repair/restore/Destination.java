@@ -77,7 +77,7 @@ public record Destination(ObjectStore store, List<ObjectStore> buckets) {
 
     /** Throws unless these are the buckets of a restore that has finished, on which no node has claimed a shard. */
     CompletableFuture<Void> requireUnserved(int shards) {
-// In this order, since a rival that opens the buckets stores the identity and then ends the reservation.
+        // In this order, since a rival that opens the buckets stores the identity and then ends the reservation.
         return requireOfEach((bucket, reason) -> Reservation.has(bucket, reason)
                         .thenCompose(reserved -> reserved ? Futures.completed(true) : hasOurIdentity(bucket)))
                 .thenCompose(_ -> store.list(Keys.logOf(ShardId.root(0, shards)), "", 1))
@@ -89,8 +89,10 @@ public record Destination(ObjectStore store, List<ObjectStore> buckets) {
     }
 
     private CompletableFuture<Boolean> hasOurIdentity(ObjectStore bucket) {
-        return bucket.find(Identity.KEY).thenApply(found -> found.map(bytes -> Envelope.CLUSTER.read(Identity.KEY, bytes, Identity.class))
-                .filter(identity -> identity.buckets().equals(urls())).isPresent());
+        return bucket.find(Identity.KEY)
+                .thenApply(found -> found.map(bytes -> Envelope.CLUSTER.read(Identity.KEY, bytes, Identity.class))
+                        .filter(identity -> identity.buckets().equals(urls()))
+                        .isPresent());
     }
 
     /** The first bucket's place comes last, since a node looks at that first. Safe to repeat. */

@@ -1,18 +1,17 @@
 package io.tidewater.repair.restore;
 
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.tidewater.api.time.Futures;
-import java.util.List;
+import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StoreProbe;
-import org.junit.jupiter.api.Test;
-import io.tidewater.api.time.ThreadScheduler;
-
-import static org.assertj.core.api.Assertions.assertThatCode;
-
 import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class DestinationTest {
     @Test
