@@ -97,15 +97,11 @@ def test_a_node_that_has_replaced_everything_works_with_one_that_never_knew_the_
     for file in ("tokens-file", "tls-ca", "tls-cert"):
         secured.await_log("Reloaded", file)
 
+    # It is ready only once each of the two has reached the other.
     other = secured.start_node("b")
 
-    secured.env |= {"TIDEWATER_TOKEN": NEW, "TIDEWATER_CA_FILE": str(secured.folder / "tls-ca")}
-    for url in (secured.url, other):
-        # Each node asks the other for its part of the status.
-        secured.env["TIDEWATER_URL"] = url
-        wait_until(lambda: len(secured.json("status")["nodes"]) == 2, f"{url} to reach its peer")
-    with secured.client(NEW) as tw:
+    with secured.client(NEW) as tw, secured.client(NEW, other) as through_other:
         tw.create_table("renewed.rows", {"id": "int64"}, tablets=4)
         with tw.stream("renewed.rows", "job") as stream:
             stream.append([{"id": 7}])
-        assert tw.checkpoint("renewed.rows").to_arrow().to_pylist() == [{"id": 7}]
+        assert through_other.checkpoint("renewed.rows").to_arrow().to_pylist() == [{"id": 7}]

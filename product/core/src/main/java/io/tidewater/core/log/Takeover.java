@@ -298,7 +298,9 @@ public final class Takeover<S extends LogState> {
                     ancestor,
                     claimed.folder(),
                     () -> ancestor.equals(ancestors.getFirst())
-                            ? isStored(nearerProof).thenCompose(shown -> shown ? Futures.completed(true) : wasServed(claims, firstClaim, marked))
+                            ? isStored(nearerProof)
+                                    .thenCompose(shown ->
+                                            shown ? Futures.completed(true) : wasServed(claims, firstClaim, marked))
                             : Futures.completed(true));
             // The failure of the furthest ancestor comes first, since it explains those of the others.
             CompletableFuture<Void> nearer = read;
@@ -346,7 +348,9 @@ public final class Takeover<S extends LogState> {
     }
 
     private CompletableFuture<Boolean> isStored(Optional<String> key) {
-        return key.isEmpty() ? Futures.completed(false) : env.store().peek(key.get(), 0, 1).thenApply(Optional::isPresent);
+        return key.isEmpty()
+                ? Futures.completed(false)
+                : env.store().peek(key.get(), 0, 1).thenApply(Optional::isPresent);
     }
 
     /** Gives 0 if the ancestor lies in another bucket, which does not answer, and can be done without. */
