@@ -158,6 +158,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
 - [The append's way from the socket to the log](decisions/speed/append-path.md) (of an unreleased commit)
+- [The append path with relays and standbys: fewer objects, and one node's highest rate](decisions/speed/appends-on-the-segmented-log.md)
 - [The baseline](decisions/speed/baseline.md) What did the first working version do? (superseded)
 - [What a burst spent its cores on, besides merging](decisions/speed/burst-overheads.md) What did a burst spend besides merging? (superseded in part)
 - [A burst on a cold JVM](decisions/speed/cold-jvm.md) What does uncompiled code cost? (superseded in part)
@@ -166,6 +167,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [What a row costs once it is logged](decisions/speed/cost-of-a-row.md) (of an unreleased commit)
 - [What the fixes cost together](decisions/speed/cost-of-the-fixes.md) What did the bugs' fixes cost together?
 - [Measuring a real deployment](decisions/speed/deployed-bench.md) What do TLS, partitions and a strict store cost?
+- [Fewer writes to sockets: how long an acknowledgement is held, and paced polling](decisions/speed/fewer-socket-writes.md)
 - [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s?
 - [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
@@ -213,6 +215,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### The log, its fence and its format
 
+- [A split's child that had moved still waited for its old bucket](bugs/log/a-moved-child-waited-for-its-first-claim.md)
 - [Nodes that were stopped one just after another left no sign of how long a log was](bugs/log/close-stops-forget-positions.md)
 - [Going back in the middle of a roll fenced live writers](bugs/log/going-back-fences-writers.md)
 - [A full tablet's merges waited behind its rows](bugs/log/merges-behind-waiting-rows.md)
@@ -258,6 +261,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N58: The Java client could not connect by name while the common pool was busy](bugs/table/n58-look-ups-on-the-common-pool.md)
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
+- [A rename ended a table's expiry until its next look](bugs/table/rename-ends-an-expiry.md)
 - [One bucket's outage stopped the maintenance of other buckets' tables](bugs/table/round-waits-for-a-lost-log.md)
 - [Small files piled up in a table of many wide partitions](bugs/table/small-files-pile-up.md)
 - [Three answers of success that left rows out](bugs/table/success-that-left-rows-out.md)
@@ -526,6 +530,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](bugs/repair/old-trash-called-last-copy.md)
 - [A node that was paused during its second reading of a permit deleted live files](bugs/repair/pause-in-a-permits-second-reading.md)
 - [A trash list that landed while its permit was being dropped left its garbage for ever](bugs/repair/permit-dropped-under-a-late-list.md)
+- [A restore was refused while its rival opened the buckets](bugs/repair/refused-beside-a-rival-that-opens.md)
+- [A repeated restore of one table reported rows that the table no longer had](bugs/repair/repeated-restore-claims-rows.md)
 - [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md) (superseded)
 - [A scan that spanned `accept-loss` left out rows that had not been given up](bugs/repair/scan-across-an-accepted-loss.md)
 - [A slow backup read a busy table of several tablets many times over](bugs/repair/slow-backup-reads-a-busy-table-again.md)
@@ -535,6 +541,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A paused node that woke after a restore or `accept-loss` had live files deleted](bugs/repair/woken-node-files-trash.md)
 - [A woken node stopped a shard whose split a restore had undone](bugs/repair/woken-node-knows-an-undone-split.md)
 - [An owner that woke late said that the store had lost an object](bugs/repair/woken-owner-blames-the-store.md)
+
+### Speed
+
+- [A list of tablets that was never cleared](bugs/speed/a-list-that-was-never-cleared.md)
 
 ### Testing
 
