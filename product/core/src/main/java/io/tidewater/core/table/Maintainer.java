@@ -87,10 +87,12 @@ public final class Maintainer {
         }
     }
 
-    /** As {@code Merger.followLog} does for passes. */
+    /** As {@code Merger.followLog} does for passes. A removal that came while the log was stuck has had no round, and an idle table would get none. */
     public void followLog() {
         if (context.logIsStuck()) {
             rounds.values().forEach(Round::leavePoolIfUploaded);
+        } else {
+            remover.homesWithJobs().forEach(this::consider);
         }
     }
 

@@ -63,6 +63,10 @@ final class Remover {
         });
     }
 
+    List<Tablet> homesWithJobs() {
+        return List.copyOf(jobs.keySet());
+    }
+
     boolean hasJobsOn(Tablet home) {
         return !queueOf(home).isEmpty();
     }

@@ -47,14 +47,18 @@ public final class RandomRun {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            live(world, seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES, Backups.runIn(seed));
+            live(
+                    world,
+                    seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES,
+                    Backups.runIn(seed),
+                    Expiry.runIn(seed));
         } catch (AssertionError | RuntimeException thrown) {
             failure = thrown;
         }
         return new Result(seed, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
     }
 
-    private static void live(World world, List<Integer> sizes, boolean backedUp) {
+    private static void live(World world, List<Integer> sizes, boolean backedUp, boolean expires) {
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
@@ -85,6 +89,9 @@ public final class RandomRun {
         ending.awaitUnattendedWork();
         ending.useEveryTable();
         ending.awaitCleanBucket();
+        if (expires) {
+            Expiry.play(cluster, ending);
+        }
         cluster.machines().forEach(Machine::kill);
     }
 
