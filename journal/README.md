@@ -155,6 +155,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Speed
 
+- [Two costs of the harness in a burst](decisions/speed/a-cheaper-harness.md)
 - [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
 - [The append's way from the socket to the log](decisions/speed/append-path.md) (of an unreleased commit)
@@ -246,6 +247,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Changing and publishing tables
 
+- [A removal that came while the log was stuck never ran](bugs/table/a-removal-behind-a-stuck-log.md)
 - [A table whose bucket was down could not be dropped, and its name not used again](bugs/table/drop-waited-for-a-lost-bucket.md)
 - [A repeat of a holder's earlier commit was told that it was not stored](bugs/table/earlier-commit-called-not-stored.md)
 - [K8: a look-up that could not get its version in 3 s answered with the last one](bugs/table/k8-stale-look-up.md)
