@@ -23,6 +23,8 @@ class ErrorCode(StrEnum):
     COMMIT_FORGOTTEN = "commit_forgotten"
     OFFSET_GAP = "offset_gap"
     OFFSET_OVERLAP = "offset_overlap"
+    KEY_REUSED = "key_reused"
+    TOO_MANY_KEYS = "too_many_keys"
     BAD_TICKET = "bad_ticket"
     BAD_POSITION = "bad_position"
     ROWS_REPLACED = "rows_replaced"

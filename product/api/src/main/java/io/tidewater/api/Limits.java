@@ -41,6 +41,12 @@ public final class Limits {
     /** Streams are remembered until they are deleted, so this bounds a tablet's part of its manifest. */
     public static final int MAX_STREAMS_PER_TABLET = 100_000;
 
+    /** Characters in a post's {@code Idempotency-Key}. */
+    public static final int MAX_KEY_LENGTH = 255;
+
+    /** The recent posts that a tablet remembers. Every snapshot of its shard repeats them, at about 25 bytes each. */
+    public static final int MAX_KEYS_PER_TABLET = 1_000_000;
+
     /** A transaction's name is remembered until it is deleted, with its cursor. */
     public static final int MAX_TRANSACTIONS_PER_TABLE = 100_000;
 

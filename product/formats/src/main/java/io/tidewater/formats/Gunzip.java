@@ -25,11 +25,15 @@ public final class Gunzip extends GZIPInputStream {
         this.source = source;
     }
 
+    public static boolean isGzipped(byte[] bytes) {
+        return bytes.length >= 2 && (Byte.toUnsignedInt(bytes[0]) | Byte.toUnsignedInt(bytes[1]) << 8) == GZIP_MAGIC;
+    }
+
     /** The input, decompressed if it is gzipped. */
     public static InputStream ifGzipped(InputStream in) throws IOException {
         InputStream buffered = new BufferedInputStream(in, BUFFER_BYTES);
         buffered.mark(2);
-        boolean gzipped = (buffered.read() | buffered.read() << 8) == GZIP_MAGIC;
+        boolean gzipped = isGzipped(buffered.readNBytes(2));
         buffered.reset();
         try {
             return gzipped ? new Gunzip(new Counted(buffered)) : buffered;

@@ -44,6 +44,7 @@ import io.tidewater.server.tables.DeleteApi;
 import io.tidewater.server.tables.MetadataFiles;
 import io.tidewater.server.tables.NamespacesApi;
 import io.tidewater.server.tables.PinnedVersions;
+import io.tidewater.server.tables.RowsApi;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
 import io.tidewater.server.tables.TransactionsApi;
@@ -234,6 +235,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.add(scans.endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
+        endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING)).endpoint());
         endpoints.add(new DeleteApi(client, scans::count).endpoint());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());

@@ -96,6 +96,46 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/DoneReply'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/rows:
+    parameters: [{$ref: '#/components/parameters/table'}]
+    post:
+      operationId: postRows
+      summary: Stores the body's rows, all or none. With an Idempotency-Key it is safe to send again, to any node.
+      description: Needs the write role. The body may be gzipped, and may have 64 MiB once inflated. One of another type is read as JSON.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The table remembers it for key-retention, an hour by default. Other rows under it are refused as key_reused.
+          schema: {type: string, minLength: 1, maxLength: 255}
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip, identity]}}
+        - {name: skip_lines, in: query, description: CSV. The lines above the header., schema: {type: integer}}
+        - {name: encoding, in: query, description: "CSV. By default the Content-Type's charset, or UTF-8.", schema: {type: string}}
+        - {name: date_order, in: query, description: CSV. For dates such as 01/02/2024., schema: {enum: [dmy, mdy]}}
+        - {name: decimal_mark, in: query, description: CSV., schema: {enum: [comma, point]}}
+        - {name: quoting, in: query, description: CSV. Whether double quotes enclose values., schema: {enum: [csv, none]}}
+        - {name: keep_empty_rows, in: query, description: CSV. Stores a row of empty cells as nulls., schema: {type: boolean}}
+        - {name: epoch_unit, in: query, description: CSV and JSON. For times that are numbers., schema: {enum: [s, ms, us, ns]}}
+      requestBody:
+        required: true
+        content:
+          application/jsonl: {}
+          application/json: {}
+          text/csv: {}
+          text/tab-separated-values: {}
+          application/vnd.apache.arrow.stream: {}
+          application/vnd.apache.arrow.file: {}
+      responses:
+        '200':
+          description: The rows are durable, by this request or an earlier one with its key.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows]
+                properties:
+                  rows: {type: integer, format: int64}
+                  notes: {type: array, items: {type: string}, description: What was left out of the body.}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/streams:
     parameters: [{$ref: '#/components/parameters/table'}]
     get:
@@ -666,6 +706,17 @@ components:
         streams: {type: array, items: {$ref: '#/components/schemas/StreamState'}}
         transactions: {type: array, items: {$ref: '#/components/schemas/TransactionState'}}
         stopped_transactions: {type: array, items: {type: string}}
+        keys:
+          type: array
+          description: The hashes of recent posts' keys and rows.
+          items:
+            type: object
+            required: [high, low, until_millis]
+            properties:
+              high: {type: integer, format: int64}
+              low: {type: integer, format: int64}
+              until_millis: {type: integer, format: int64}
+              digest: {type: integer, format: int64}
     SetDefaultRetentionCall:
       type: object
       required: [op, namespace, from_revision]
@@ -716,7 +767,7 @@ components:
         cursor: {type: string}
         format: {enum: [native, native_doubles, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
-        purpose: {enum: [commit, part], description: "For a transaction's rows. Absent for a stream's batch."}
+        purpose: {enum: [commit, part, post], description: "For a transaction's rows, or a post, whose key is the cursor. Absent for a stream's batch."}
     ListStreamsCall:
       type: object
       required: [op, table, table_id, tablet]
@@ -1141,7 +1192,7 @@ components:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
              no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,
              table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
-             rows_replaced, replaying, moved, unavailable, corrupt, internal]
+             rows_replaced, key_reused, too_many_keys, replaying, moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
     Schema: {type: object, description: A schema in the JSON form of the Iceberg specification.}
     Opaque: {type: object, description: For people and for nodes. Its fields may change.}

@@ -177,6 +177,24 @@ class TokensAndTlsTest {
     }
 
     @Test
+    void onlyAWriterOfTheNamespaceMayPostOrLearnWhatIsWrongWithItsRows() {
+        admin.createTable("web.hooks");
+        String hooks = "/v1/tables/web.hooks/rows";
+        stranger.as(WEB_WRITER).post(hooks, Http.rows(0, 1)).ok();
+
+        for (String body : List.of(Http.rows(1, 2), "{}")) {
+            assertThat(stranger.post(hooks, body).status()).isEqualTo(401);
+            assertThat(reader.post(hooks, body).status()).isEqualTo(403);
+            assertThat(stranger.as(WEB_WRITER)
+                            .post("/v1/tables/ads.secret/rows", body)
+                            .status())
+                    .isEqualTo(403);
+        }
+        assertThat(admin.count("web.hooks")).isEqualTo(1);
+        admin.send("DELETE", "/v1/tables/web.hooks", "").ok();
+    }
+
+    @Test
     void figuresAreOnlyOfWhatTheTokenMayRead() {
         admin.append("ads.secret", "figures", 0, 1);
         TestCluster.eventually(

@@ -35,6 +35,10 @@ public enum ErrorCode {
     OFFSET_GAP(409, Remedy.FIX_REQUEST),
     /** The batch starts below the stream's next offset and ends above it. */
     OFFSET_OVERLAP(409, Remedy.FIX_REQUEST),
+    /** The table has other rows under this post's key. */
+    KEY_REUSED(422, Remedy.FIX_REQUEST),
+    /** The tablet can remember no more posts until some expire, which takes longer than a node may hold a request. */
+    TOO_MANY_KEYS(429, Remedy.FIX_REQUEST),
     /** The ticket names generations that were never sealed, or the delete is one that the table does not remember. */
     BAD_TICKET(400, Remedy.FIX_REQUEST),
     /** The position is not one that leads up to the receipt: it is another table's, later, or undone by a restore. */

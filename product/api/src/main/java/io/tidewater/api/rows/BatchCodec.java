@@ -53,13 +53,18 @@ public final class BatchCodec {
 
     /** The same, for the buffer's remaining bytes. */
     public static int validate(Schema schema, ByteBuffer bytes) {
-        if (bytes.remaining() > Limits.MAX_BATCH_BYTES) {
+        checkSize(bytes.remaining());
+        return new BatchValidator(BatchInput.of(bytes), Limits.MAX_DECOMPRESSED_BYTES).validate(schema);
+    }
+
+    /** Refuses an encoded batch that is past the limit. */
+    public static void checkSize(int bytes) {
+        if (bytes > Limits.MAX_BATCH_BYTES) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the batch is " + bytes.remaining() + " bytes, and the limit is " + (Limits.MAX_BATCH_BYTES >> 20)
+                    "the batch is " + bytes + " bytes, and the limit is " + (Limits.MAX_BATCH_BYTES >> 20)
                             + " MiB: send fewer rows at a time");
         }
-        return new BatchValidator(BatchInput.of(bytes), Limits.MAX_DECOMPRESSED_BYTES).validate(schema);
     }
 
     /** Checks a batch's values as {@link #validate(Schema, byte[])} does, whatever its size. */

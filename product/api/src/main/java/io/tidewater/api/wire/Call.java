@@ -9,6 +9,7 @@ import io.tidewater.api.cluster.Route;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.KeyState;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
@@ -236,7 +237,7 @@ public sealed interface Call<R extends Reply> {
             byte[] rows,
             @Nullable Purpose purpose)
             implements ToTablet<Reply.Appended> {
-        /** A transaction's rows go to the home tablet as appends, so that they are admitted and checked like any others. */
+        /** A transaction's rows and a post's travel as appends, so that they are admitted and checked like any others. */
         public enum Purpose {
             /** All of a commit. {@code stream} is the transaction's name, and {@code sequence} the commit's number. */
             COMMIT,
@@ -244,7 +245,12 @@ public sealed interface Call<R extends Reply> {
              * One batch of a staged part. {@code stream} is the part's id, and {@code sequence} counts its batches from 0.
              * {@code token} is that of the only holder who may commit it, or 0 if any may.
              */
-            PART;
+            PART,
+            /**
+             * A batch of no stream, which is stored once under the key in {@code cursor}, at that key's tablet. Without a key, any
+             * tablet knows it by {@code stream} and {@code sequence}, for a few minutes. It must be in the latest schema.
+             */
+            POST;
 
             @JsonValue
             public String wireName() {
@@ -351,7 +357,7 @@ public sealed interface Call<R extends Reply> {
     }
 
     /**
-     * Gives a tablet the streams and transactions of the table that it is being restored from. It is refused, and changes nothing, if
+     * Gives a tablet the streams, transactions and keys of the table that it is being restored from. It is refused, and changes nothing, if
      * one of those names has been opened here or has been given a later state. Tokens are not taken over.
      *
      * @param stoppedTransactions the names of those that were stopped after a loss. A stopped stream has the highest epoch
@@ -363,7 +369,8 @@ public sealed interface Call<R extends Reply> {
             int tablet,
             List<StreamState> streams,
             List<TransactionState> transactions,
-            List<String> stoppedTransactions)
+            List<String> stoppedTransactions,
+            @Nullable List<KeyState> keys)
             implements ToTablet<Reply.Done> {}
 
     /**

@@ -42,7 +42,8 @@ public sealed interface Reply {
             Long wait = switch (code.remedy()) {
                 case WAIT -> 200L;
                 case FIND_OWNER -> 0L;
-                case FIX_REQUEST, CALL_OPERATOR -> null;
+                case FIX_REQUEST -> code == ErrorCode.TOO_MANY_KEYS ? Long.valueOf(60_000) : null;
+                case CALL_OPERATOR -> null;
             };
             return new Failure(code, message, wait, null);
         }

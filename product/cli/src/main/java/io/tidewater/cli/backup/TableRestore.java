@@ -13,6 +13,7 @@ import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.restore.OneTable;
@@ -35,6 +36,8 @@ record TableRestore(
         @Nullable String backup) {
     /** Their names and cursors fit in one call. */
     private static final int WRITERS_AT_ONCE = 100;
+
+    private static final int KEYS_AT_ONCE = 10_000;
 
     /** Rows that are all staged, or with no writer were committed by an earlier run. */
     record Staged(@Nullable TransactionWriter writer, long rows, TableDefinition source) {}
@@ -112,7 +115,12 @@ record TableRestore(
                 .map(stream -> new StreamState(stream.name(), 0, stream.nextOffset(), stream.cursor(), stream.epoch()))
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(
-                        new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of()))));
+                        new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of(), null))));
+        tablet.keys().stream()
+                .map(SavedKey::state)
+                .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
+                .forEach(some -> session.await(session.call(new Call.AdoptWriters(
+                        target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some))));
         tablet.transactions().stream()
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
@@ -124,6 +132,7 @@ record TableRestore(
                         some.stream()
                                 .filter(SavedTransaction::stopped)
                                 .map(SavedTransaction::name)
-                                .toList()))));
+                                .toList(),
+                        null))));
     }
 }

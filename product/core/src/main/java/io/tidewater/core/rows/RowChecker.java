@@ -133,6 +133,7 @@ public final class RowChecker {
                 rows,
                 batch,
                 rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)),
-                call.purpose() == Call.Append.Purpose.COMMIT);
+                call.purpose() == Call.Append.Purpose.COMMIT,
+                null);
     }
 }

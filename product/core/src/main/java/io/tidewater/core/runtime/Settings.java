@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param retention how long a receipt stays readable
  * @param packRetention how long a spent pack stays, for scans that planned to read it
  * @param partRetention how long a staged part waits for its commit, from its last batch
+ * @param keyRetention how long a post's key is remembered
  * @param sweepInterval how often each shard deletes what has outlived its waiting period
  * @param failureTimeout how long a node may show no sign of life before its shards are taken
  * @param standby whether a node follows the logs and copies the packs of the shards that it would inherit
@@ -46,6 +47,7 @@ public record Settings(
         Duration retention,
         Duration packRetention,
         Duration partRetention,
+        Duration keyRetention,
         Duration sweepInterval,
         Duration failureTimeout,
         boolean standby) {
@@ -69,6 +71,7 @@ public record Settings(
                                 retention,
                                 packRetention,
                                 partRetention,
+                                keyRetention,
                                 sweepInterval,
                                 failureTimeout)
                         .allMatch(time -> time.toMillis() > 0),
@@ -117,6 +120,7 @@ public record Settings(
         private Duration retention = Duration.ofHours(1);
         private Duration packRetention = Duration.ofMinutes(1);
         private Duration partRetention = Duration.ofDays(7);
+        private Duration keyRetention = Duration.ofHours(1);
         private Duration sweepInterval = Duration.ofSeconds(20);
         private Duration failureTimeout = Duration.ofMillis(1200);
 
@@ -209,6 +213,11 @@ public record Settings(
             return this;
         }
 
+        public Builder keyRetention(Duration value) {
+            keyRetention = value;
+            return this;
+        }
+
         public Builder sweepInterval(Duration value) {
             sweepInterval = value;
             return this;
@@ -243,6 +252,7 @@ public record Settings(
                     retention,
                     packRetention,
                     partRetention,
+                    keyRetention,
                     sweepInterval,
                     failureTimeout,
                     standby);

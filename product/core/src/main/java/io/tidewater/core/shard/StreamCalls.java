@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -7,6 +8,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.lease.DecodeTurns;
 import io.tidewater.core.lease.Leases;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
@@ -44,6 +47,7 @@ final class StreamCalls {
     private final OfferedLoad load;
 
     private final Opens opens;
+    private final KeyExpirer keys;
     private long rowsCounted;
 
     StreamCalls(
@@ -65,6 +69,7 @@ final class StreamCalls {
         this.stager = stager;
         this.load = load;
         this.opens = new Opens(context, lookup);
+        this.keys = new KeyExpirer(context);
         this.rowsCounted = context.manifest().rowsAdded();
         context.log().onApplied(schemas::forgetDropped);
         context.log().onApplied(this::countNewRows);
@@ -111,8 +116,15 @@ final class StreamCalls {
                 call.transactions().stream()
                         .map(each -> new LogRecord.AdoptedTransaction(
                                 each.name(), each.commits(), each.rows(), each.cursor(), stopped.contains(each.name())))
+                        .toList(),
+                Stream.ofNullable(call.keys())
+                        .flatMap(List::stream)
+                        .map(SavedKey::adopted)
                         .toList());
-        return context.log().submit(record, Pace.NOW).thenApply(Replies::of);
+        return context.log().submit(record, Pace.NOW).thenApply(outcome -> {
+            Optional.ofNullable(context.manifest().find(record.tablet())).ifPresent(keys::watch);
+            return Replies.of(outcome);
+        });
     }
 
     CompletableFuture<Reply> delete(Call.DeleteStream call) {
@@ -214,13 +226,24 @@ final class StreamCalls {
                             outcome instanceof Outcome.Done ? new Reply.Appended(sent.rows()) : Replies.of(outcome)));
             return;
         }
-        LogRecord.Append record =
-                sent.commit() ? sent : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
+        boolean posted = call.purpose() == Call.Append.Purpose.POST;
+        if (posted
+                && call.cursor() != null
+                && HashSpace.tabletOf(call.cursor(), tablet.definition().tablets()) != tablet.index()) {
+            reply.succeed(Reply.Failure.of(ErrorCode.BAD_REQUEST, "that key does not belong to " + tablet));
+            return;
+        }
+        LogRecord.Append record = posted
+                ? keys.recordOf(sent)
+                : sent.commit() ? sent : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
         batches.submit(record, tablet, new Completion<>() {
             @Override
             public void succeed(Outcome outcome) {
                 if (outcome instanceof Outcome.Done) {
                     context.counters().increment(Counters.Count.APPENDS);
+                    if (posted) {
+                        keys.watch(tablet);
+                    }
                     mergeTrigger.checkSize(tablet);
                     reply.succeed(new Reply.Appended(record.offset() + record.rows()));
                 } else {

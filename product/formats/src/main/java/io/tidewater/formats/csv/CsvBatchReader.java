@@ -3,6 +3,7 @@ package io.tidewater.formats.csv;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ColumnNames;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -11,6 +12,7 @@ import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.json.JsonColumns;
 import io.tidewater.formats.text.TextBatchReader;
 import io.tidewater.formats.text.TextValues;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,12 @@ public final class CsvBatchReader extends TextBatchReader {
     private final boolean[] plain;
 
     public CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading) throws IOException {
-        super(target, new Budget());
+        this(in, target, options, reading, new Budget());
+    }
+
+    private CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading, Budget budget)
+            throws IOException {
+        super(target, budget);
         this.reading = reading;
         input = new CsvInput(in, options, reading.notes());
         notation = options.notation();
@@ -54,6 +61,13 @@ public final class CsvBatchReader extends TextBatchReader {
                 sources[i] = input.cellOf(sources[i]);
             }
         }
+    }
+
+    /** All the rows as one valid batch. */
+    public static RowBatch decode(byte[] bytes, Schema target, CsvOptions options, Reading reading, int limitBytes)
+            throws IOException {
+        return new CsvBatchReader(new ByteArrayInputStream(bytes), target, options, reading, new Budget(limitBytes))
+                .readUpTo(Long.MAX_VALUE);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tidewater.formats.text.TextBatchReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Consumer;
 
 /** Reads one JSON object a line as rows of a table. */
 public final class JsonLinesReader extends TextBatchReader {
@@ -33,17 +34,22 @@ public final class JsonLinesReader extends TextBatchReader {
 
     /** All the lines as one valid batch. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
-        try (JsonParser parser = parserOf(bytes, target, limitBytes)) {
+        return decode(bytes, target, Reading.PLAIN, limitBytes);
+    }
+
+    public static RowBatch decode(byte[] bytes, Schema target, Reading reading, int limitBytes) {
+        try (JsonParser parser = parserOf(bytes, target, limitBytes, reading.notes())) {
             refuseTooManyRows(bytes, target, limitBytes);
-            return new JsonLinesReader(parser, target, new Budget(limitBytes), Reading.PLAIN).readUpTo(Long.MAX_VALUE);
+            return new JsonLinesReader(parser, target, new Budget(limitBytes), reading).readUpTo(Long.MAX_VALUE);
         } catch (IOException e) {
             throw JsonInput.invalid(e);
         }
     }
 
-    private static JsonParser parserOf(byte[] bytes, Schema target, int limitBytes) throws IOException {
+    private static JsonParser parserOf(byte[] bytes, Schema target, int limitBytes, Consumer<String> notes)
+            throws IOException {
         int frameBytes = Math.max(limitBytes, Character.BYTES * bytes.length);
-        return JsonInput.parserOf(new ByteArrayInputStream(bytes), target, frameBytes, _ -> {});
+        return JsonInput.parserOf(new ByteArrayInputStream(bytes), target, frameBytes, notes);
     }
 
     /** Even an empty row takes a slot in every column, so a count can show what building the rows would take long to. */
@@ -59,7 +65,7 @@ public final class JsonLinesReader extends TextBatchReader {
         if (least.hasSlots(braces * slotsPerRow)) {
             return;
         }
-        try (JsonParser parser = parserOf(bytes, target, limitBytes)) {
+        try (JsonParser parser = parserOf(bytes, target, limitBytes, _ -> {})) {
             var input = new JsonInput(parser);
             while (input.nextRow(JsonParser::skipChildren)) {
                 least.spendSlots(slotsPerRow);

@@ -42,6 +42,7 @@ final class Index {
         return new IndexPart.IndexedTablet(
                 tablet.streams(),
                 tablet.lastToken(),
+                tablet.keys(),
                 tablet.transactions(),
                 tablet.staged(),
                 tablet.published(),
@@ -64,6 +65,7 @@ final class Index {
                 index,
                 tablet.streams(),
                 tablet.lastToken(),
+                tablet.keys(),
                 tablet.transactions(),
                 tablet.staged(),
                 tablet.published(),

@@ -3,6 +3,7 @@ package io.tidewater.repair.copy;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.text.Words;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
@@ -28,6 +29,7 @@ public record TabletImage(
         int index,
         List<StreamEntry> streams,
         long lastToken,
+        List<SavedKey> keys,
         List<SavedTransaction> transactions,
         List<StagedBatch> staged,
         long published,
@@ -37,7 +39,8 @@ public record TabletImage(
         List<String> flaws) {
 
     static TabletImage empty(int index) {
-        return new TabletImage(index, List.of(), 0, List.of(), List.of(), 0, List.of(), List.of(), 0, List.of());
+        return new TabletImage(
+                index, List.of(), 0, List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0, List.of());
     }
 
     static TabletImage of(Tablet tablet) {
@@ -47,6 +50,7 @@ public record TabletImage(
                 tablet.index(),
                 tablet.streams().entries(),
                 tablet.streams().lastToken(),
+                tablet.keys().entries(),
                 tablet.transactions().entries(),
                 tablet.staged().batches().stream()
                         .filter(batch -> batch.token() == 0)
@@ -127,13 +131,40 @@ public record TabletImage(
     public TabletImage lacking(String flaw) {
         return withStreams(Streams::stopThoseWithRows)
                 .withTransactions(SavedTransaction::stoppedIfItHasRows)
+                .withKeysInDoubt()
                 .withFlaw(flaw);
+    }
+
+    private TabletImage withKeysInDoubt() {
+        List<SavedKey> doubted = keys.stream().map(SavedKey::doubted).toList();
+        return new TabletImage(
+                index,
+                streams,
+                lastToken,
+                doubted,
+                transactions,
+                staged,
+                published,
+                merges,
+                generations,
+                sealedThrough,
+                flaws);
     }
 
     public TabletImage withFlaw(String flaw) {
         List<String> all = Stream.concat(flaws.stream(), Stream.of(flaw)).toList();
         return new TabletImage(
-                index, streams, lastToken, transactions, staged, published, merges, generations, sealedThrough, all);
+                index,
+                streams,
+                lastToken,
+                keys,
+                transactions,
+                staged,
+                published,
+                merges,
+                generations,
+                sealedThrough,
+                all);
     }
 
     public TabletImage withStreams(Consumer<Streams> change) {
@@ -143,6 +174,7 @@ public record TabletImage(
                 index,
                 changed.entries(),
                 changed.lastToken(),
+                keys,
                 transactions,
                 staged,
                 published,
@@ -157,6 +189,7 @@ public record TabletImage(
                 index,
                 streams,
                 lastToken,
+                keys,
                 transactions.stream().map(change).toList(),
                 staged,
                 published,
@@ -168,7 +201,17 @@ public record TabletImage(
 
     public TabletImage withStaged(List<StagedBatch> others) {
         return new TabletImage(
-                index, streams, lastToken, transactions, others, published, merges, generations, sealedThrough, flaws);
+                index,
+                streams,
+                lastToken,
+                keys,
+                transactions,
+                others,
+                published,
+                merges,
+                generations,
+                sealedThrough,
+                flaws);
     }
 
     public TabletImage withGenerations(List<Generation> others) {
@@ -181,6 +224,6 @@ public record TabletImage(
 
     private TabletImage withRows(long inBase, List<Merge> merged, List<Generation> unmerged) {
         return new TabletImage(
-                index, streams, lastToken, transactions, staged, inBase, merged, unmerged, sealedThrough, flaws);
+                index, streams, lastToken, keys, transactions, staged, inBase, merged, unmerged, sealedThrough, flaws);
     }
 }

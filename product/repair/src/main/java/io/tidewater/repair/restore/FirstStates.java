@@ -95,6 +95,7 @@ final class FirstStates {
                 tablet.streams(),
                 List.of(),
                 tablet.lastToken(),
+                tablet.keys(),
                 tablet.withTransactions(entry -> entry.heldBy(0)).transactions(),
                 tablet.staged(),
                 tablet.published(),

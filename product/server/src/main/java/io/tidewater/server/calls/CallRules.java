@@ -152,7 +152,11 @@ public final class CallRules {
         within("offset", append.offset(), 0, MAX_COUNTER);
         within("sequence", append.sequence(), 0, Long.MAX_VALUE);
         cursor(append.cursor());
-        if (append.purpose() != null) {
+        if (append.purpose() == Call.Append.Purpose.POST) {
+            if (append.cursor() != null) {
+                name("Idempotency-Key", append.cursor(), Limits.MAX_KEY_LENGTH);
+            }
+        } else if (append.purpose() != null) {
             require(append.tablet() == 0 && append.offset() == 0, "a transaction's rows have tablet 0 and offset 0");
         }
         if (append.purpose() == Call.Append.Purpose.COMMIT) {

@@ -77,10 +77,13 @@ final class Forwarding {
                         + (lastRetry == null ? "the shard's owner did not answer" : lastRetry.getMessage()));
     }
 
-    /** The sender knows of one copy only, and would take a refusal to mean that the batch is not stored. */
+    /** The sender knows of one copy only, and would take a refusal to mean that the batch is not stored. A stored post's copy is never refused while its table lasts. */
     private static Throwable refused(Call<?> call, Throwable thrown, boolean retried) {
         var refusal = TidewaterException.from(thrown);
-        return retried && call instanceof Call.Append && ABOUT_ONE_COPY.contains(refusal.code())
+        return retried
+                        && call instanceof Call.Append append
+                        && append.purpose() != Call.Append.Purpose.POST
+                        && ABOUT_ONE_COPY.contains(refusal.code())
                 ? new TidewaterException(
                         ErrorCode.UNAVAILABLE,
                         "the batch may be stored, though a second copy of it was refused: " + refusal.getMessage())

@@ -17,11 +17,13 @@ final class Body {
     private int size;
 
     /** Refuses from the headers alone when it can, before a sender who asked first has sent anything. */
-    Body(HttpServerRequest request, Budget.Share share) {
+    Body(HttpServerRequest request, Budget.Share share, boolean takesGzip) {
         this.share = share;
         String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
-        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "send the body without a Content-Encoding");
+        if (encoding != null && !encoding.matches(takesGzip ? "(?i)identity|(x-)?gzip" : "(?i)identity")) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "send the body without a Content-Encoding" + (takesGzip ? ", or with gzip" : ""));
         }
         String declared = request.getHeader(HttpHeaders.CONTENT_LENGTH);
         if (declared != null) {

@@ -90,7 +90,7 @@ public final class Dispatch {
         var exchange = new Exchange(request, pathValues, endpoint.refusal(), budget, connections);
         try {
             switch (endpoint.entry()) {
-                case COUNTED -> exchange.readBodyFor(gate.admit(request), endpoint.handler());
+                case COUNTED, GZIP_TOO -> exchange.readBodyFor(gate.admit(request), endpoint);
                 case UNCOUNTED -> exchange.skipBodyFor(gate.admit(request), endpoint.handler());
                 case OPEN -> exchange.skipBodyFor(Grant.NOTHING, endpoint.handler());
             }

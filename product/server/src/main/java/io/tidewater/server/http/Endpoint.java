@@ -18,6 +18,8 @@ public record Endpoint(
     public enum Entry {
         /** Its sender is checked, and its body is read within the node's budgets. */
         COUNTED,
+        /** The same for a handler that inflates a gzipped body. */
+        GZIP_TOO,
         /** Its sender is checked. No body is read, and it is served however full the node is. */
         UNCOUNTED,
         /** The same for any sender. Only for what says nothing of any table. */
@@ -30,6 +32,10 @@ public record Endpoint(
 
     public Endpoint withoutToken() {
         return new Endpoint(method, path, handler, Entry.OPEN, refusal);
+    }
+
+    public Endpoint takingGzip() {
+        return new Endpoint(method, path, handler, Entry.GZIP_TOO, refusal);
     }
 
     public Endpoint evenWhenBusy() {

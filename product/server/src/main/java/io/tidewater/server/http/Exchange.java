@@ -102,6 +102,10 @@ public final class Exchange implements Requester {
         return request.getHeader(name);
     }
 
+    public List<String> headers(CharSequence name) {
+        return request.headers().getAll(name);
+    }
+
     public boolean hasContentType(String type) {
         String given = header(HttpHeaders.CONTENT_TYPE);
         return given != null && given.regionMatches(true, 0, type, 0, type.length());
@@ -112,6 +116,11 @@ public final class Exchange implements Requester {
         byte[] taken = body;
         body = EMPTY;
         return taken;
+    }
+
+    /** Counts memory that the request holds beyond its body, or fails as {@link ErrorCode#BUSY}. */
+    public void countBytes(long more) {
+        share.addBytes(more);
     }
 
     /** Counts the request as this many more waiting calls, or fails as {@link ErrorCode#BUSY}. */
@@ -262,18 +271,18 @@ public final class Exchange implements Requester {
         handler.handle(this);
     }
 
-    void readBodyFor(Grant granted, Handler handler) {
+    void readBodyFor(Grant granted, Endpoint endpoint) {
         grant = granted;
         request.response().closeHandler(_ -> abandon());
         share.from(granted).addCalls(1);
         parameters.tableIfAny().ifPresent(share::passTo);
-        var arriving = new Body(request, share);
+        var arriving = new Body(request, share, endpoint.entry() == Endpoint.Entry.GZIP_TOO);
         request.exceptionHandler(_ -> refuse(new TidewaterException(ErrorCode.BAD_REQUEST, "the body is malformed")));
         request.handler(chunk -> unlessFinished(arriving, () -> receive(arriving, chunk)));
         request.endHandler(_ -> unlessFinished(arriving, () -> {
             cancelBodyTimer();
             body = arriving.join();
-            handler.handle(this);
+            endpoint.handler().handle(this);
         }));
         if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
             request.response().writeContinue();

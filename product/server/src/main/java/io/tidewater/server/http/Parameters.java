@@ -7,6 +7,7 @@ import io.tidewater.api.table.TableName;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,16 @@ public final class Parameters {
             }
             throw bad(name + " must be a whole number from " + least + " to " + most);
         });
+    }
+
+    /** The one of these values that the parameter spells, in any case. */
+    public <T> Optional<T> choice(String name, List<T> values) {
+        return text(name)
+                .map(text -> values.stream()
+                        .filter(value -> value.toString().equalsIgnoreCase(text))
+                        .findFirst()
+                        .orElseThrow(() -> bad(
+                                name + " must be one of " + values.toString().toLowerCase(Locale.ROOT))));
     }
 
     /** Refuses any other query parameter, since a misspelt one would otherwise be ignored in silence. */

@@ -124,6 +124,12 @@ final class ProtocolOptions {
                     Settings.Builder::partRetention,
                     "How long a staged part waits for a commit to name it, from its last rows. Then it is deleted, and a commit that names it fails."),
             tunable(
+                    "key-retention",
+                    Kind.DURATION,
+                    Settings::keyRetention,
+                    Settings.Builder::keyRetention,
+                    "How long a posted Idempotency-Key is remembered. A repeat that comes later is stored again, so keep it well above the time for which senders retry."),
+            tunable(
                     "sweep-interval",
                     Kind.DURATION,
                     Settings::sweepInterval,

@@ -89,6 +89,11 @@ public final class Ledger {
         return batch;
     }
 
+    /** The rows of a post, which no offset counts. */
+    public Batch post(TableDefinition table, String key, int rows) {
+        return send(Session.ofTransaction(table, world.steps(), "of post " + key), rows, false);
+    }
+
     public void acknowledged(Batch batch) {
         batch.acknowledgedAt = world.steps();
         if (batch.isLost() || batch.isSurelyStored()) {

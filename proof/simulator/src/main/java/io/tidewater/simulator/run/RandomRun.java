@@ -106,7 +106,7 @@ public final class RandomRun {
     }
 
     /** Intervals and sizes are tiny, so that half a minute holds what takes a real cluster hours. */
-    private static Settings drawSettings(Dice dice) {
+    static Settings drawSettings(Dice dice) {
         long mergeBytes = dice.pick(List.of(100L, 1_000L, 1L << 20));
         return Settings.builder()
                 .shards(dice.pick(List.of(1, 2, 2, 3, 4)))

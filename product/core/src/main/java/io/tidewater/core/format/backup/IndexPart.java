@@ -2,6 +2,7 @@ package io.tidewater.core.format.backup;
 
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedDefinition;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.StagedBatch;
@@ -39,6 +40,7 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs, List<SavedN
     public record IndexedTablet(
             List<StreamEntry> streams,
             long lastToken,
+            List<SavedKey> keys,
             List<SavedTransaction> transactions,
             List<StagedBatch> staged,
             long published,

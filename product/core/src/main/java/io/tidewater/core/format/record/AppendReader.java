@@ -26,15 +26,19 @@ final class AppendReader extends JsonDeserializer<LogRecord.Append> {
         byte[] batch = next(in, JsonToken.VALUE_EMBEDDED_OBJECT).getBinaryValue();
         SavedDigest digest = null;
         boolean commit = false;
+        Long keyUntilMillis = null;
         // Before format 3 the batch was the last item.
         if (in.nextToken() != JsonToken.END_ARRAY) {
             digest = in.hasToken(JsonToken.VALUE_NULL) ? null : digest(in);
             in.nextToken();
             commit = in.getBooleanValue();
+            if (in.nextToken() != JsonToken.VALUE_NULL) {
+                keyUntilMillis = require(in, JsonToken.VALUE_NUMBER_INT).getLongValue();
+            }
             next(in, JsonToken.END_ARRAY);
         }
         return new LogRecord.Append(
-                tablet, stream, token, offset, sequence, schemaId, cursor, rows, batch, digest, commit);
+                tablet, stream, token, offset, sequence, schemaId, cursor, rows, batch, digest, commit, keyUntilMillis);
     }
 
     private static SavedDigest digest(JsonParser in) throws IOException {

@@ -21,7 +21,7 @@ final class AppendWriter extends JsonSerializer<LogRecord.Append> {
     @Override
     public void serialize(LogRecord.Append append, JsonGenerator out, SerializerProvider provider) throws IOException {
         TabletRef tablet = append.tablet();
-        out.writeStartArray(append, 11);
+        out.writeStartArray(append, 12);
         out.writeStartArray(tablet, 3);
         out.writeString(tablet.table().toString());
         out.writeString(tablet.tableId());
@@ -46,6 +46,12 @@ final class AppendWriter extends JsonSerializer<LogRecord.Append> {
             out.writeEndArray();
         }
         out.writeBoolean(append.commit());
+        Long keyUntilMillis = append.keyUntilMillis();
+        if (keyUntilMillis == null) {
+            out.writeNull();
+        } else {
+            out.writeNumber(keyUntilMillis);
+        }
         out.writeEndArray();
     }
 }

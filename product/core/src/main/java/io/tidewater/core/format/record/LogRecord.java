@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Uploaded.class, name = "uploaded"),
     @JsonSubTypes.Type(value = LogRecord.Hold.class, name = "hold"),
     @JsonSubTypes.Type(value = LogRecord.Forget.class, name = "forget"),
+    @JsonSubTypes.Type(value = LogRecord.ForgetKeys.class, name = "forget-keys"),
     @JsonSubTypes.Type(value = LogRecord.Staged.class, name = "staged"),
     @JsonSubTypes.Type(value = LogRecord.Unstaged.class, name = "unstaged"),
     @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
@@ -117,6 +118,7 @@ public sealed interface LogRecord {
      *
      * @param digest absent if there are no rows, and before format 3
      * @param commit it is all of commit number {@code sequence} of the transaction named {@code stream}
+     * @param keyUntilMillis makes it the post named {@code stream}, which is remembered until then
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({
@@ -130,7 +132,8 @@ public sealed interface LogRecord {
         "rows",
         "batch",
         "digest",
-        "commit"
+        "commit",
+        "key_until_millis"
     })
     @JsonSerialize(using = AppendWriter.class)
     @JsonDeserialize(using = AppendReader.class)
@@ -145,7 +148,8 @@ public sealed interface LogRecord {
             int rows,
             byte[] batch,
             @Nullable SavedDigest digest,
-            boolean commit)
+            boolean commit,
+            @Nullable Long keyUntilMillis)
             implements OfTablet {
         /** A stream's batch. */
         public Append(
@@ -159,16 +163,47 @@ public sealed interface LogRecord {
                 int rows,
                 byte[] batch,
                 @Nullable SavedDigest digest) {
-            this(tablet, stream, token, offset, sequence, schemaId, cursor, rows, batch, digest, false);
+            this(tablet, stream, token, offset, sequence, schemaId, cursor, rows, batch, digest, false, null);
         }
 
         public Append withToken(long other) {
-            return new Append(tablet, stream, other, offset, sequence, schemaId, cursor, rows, batch, digest, commit);
+            return new Append(
+                    tablet,
+                    stream,
+                    other,
+                    offset,
+                    sequence,
+                    schemaId,
+                    cursor,
+                    rows,
+                    batch,
+                    digest,
+                    commit,
+                    keyUntilMillis);
+        }
+
+        public Append asPost(String name, long untilMillis) {
+            return new Append(tablet, name, 0, 0, 0, schemaId, null, rows, batch, digest, false, untilMillis);
+        }
+
+        public boolean posted() {
+            return keyUntilMillis != null;
         }
 
         public Append withoutBatch() {
             return new Append(
-                    tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0], digest, commit);
+                    tablet,
+                    stream,
+                    token,
+                    offset,
+                    sequence,
+                    schemaId,
+                    cursor,
+                    rows,
+                    new byte[0],
+                    digest,
+                    commit,
+                    keyUntilMillis);
         }
     }
 
@@ -190,6 +225,9 @@ public sealed interface LogRecord {
 
     /** At the home: deletes a transaction's name. */
     record Forget(TabletRef tablet, String name, long token) implements OfTablet {}
+
+    /** Forgets the posts that were to be remembered no longer than this. */
+    record ForgetKeys(TabletRef tablet, long throughMillis) implements OfTablet {}
 
     /** At the home: a batch's files are stored, and stay until they are committed or unstaged. */
     record Staged(TabletRef tablet, StagedBatch batch, long upload, int batchBytes) implements OfTablet {}
@@ -272,8 +310,9 @@ public sealed interface LogRecord {
     /** Sets a namespace's rules, unless the shard has later ones. */
     record Ruled(SavedNamespace namespace) implements LogRecord {}
 
-    /** Takes over the streams and transactions of the table that this one is being restored from, all or none. */
-    record Adopted(TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions)
+    /** Takes over the streams, transactions and keys of the table that this one is being restored from, all or none. */
+    record Adopted(
+            TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions, List<SavedKey> keys)
             implements OfTablet {}
 
     record AdoptedStream(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
@@ -28,6 +29,7 @@ public record SavedTablet(
         List<StreamEntry> streams,
         List<FormerWriter> formerWriters,
         long lastToken,
+        List<SavedKey> keys,
         List<SavedTransaction> transactions,
         List<StagedBatch> staged,
         long retiredThrough,
@@ -63,6 +65,7 @@ public record SavedTablet(
                 streams,
                 formerWriters,
                 lastToken,
+                keys,
                 transactions,
                 staged,
                 retiredThrough,

@@ -115,6 +115,7 @@ public final class LargeBatches {
 
     private static boolean isRepeat(LogRecord.Append append, LogRecord.Append earlier) {
         return append.schemaId() == earlier.schemaId()
+                && append.posted() == earlier.posted()
                 && Objects.equals(append.cursor(), earlier.cursor())
                 && Arrays.equals(append.batch(), earlier.batch());
     }

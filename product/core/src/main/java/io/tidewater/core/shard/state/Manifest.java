@@ -258,6 +258,7 @@ public final class Manifest implements LogState {
             case LogRecord.Forget forget -> {
                 return tablet.transactions().forget(forget);
             }
+            case LogRecord.ForgetKeys forget -> tablet.keys().forgetThrough(forget.throughMillis());
             case LogRecord.Staged staged -> {
                 return stage(staged, tablet);
             }
@@ -354,11 +355,7 @@ public final class Manifest implements LogState {
                 .or(() -> home.formerSchemas().obstacleTo(small.schemaId()).filter(_ -> small.rows() > 0))
                 .orElseGet(() -> {
                     home.transactions().take(attempt, small.rows(), writtenAtMillis);
-                    if (small.rows() > 0) {
-                        addRows.run();
-                        countWrite(home, small.rows(), bytes);
-                    }
-                    return Outcome.DONE;
+                    return store(small, bytes, home, addRows);
                 });
     }
 
@@ -366,16 +363,18 @@ public final class Manifest implements LogState {
         if (append.commit()) {
             return commit(append, bytes, tablet, addRows);
         }
+        if (append.posted()) {
+            return tablet.keys()
+                    .take(append, tablet, rationBytes())
+                    .orElseGet(() -> store(append, bytes, tablet, addRows));
+        }
         switch (tablet.streams().append(append, rationBytes(), tablet.formerSchemas())) {
             case Streams.Refused refused -> {
                 return refused.failure();
             }
             case Streams.Duplicate _ -> {}
             case Streams.Fresh _ -> {
-                if (append.rows() > 0) {
-                    addRows.run();
-                    countWrite(tablet, append.rows(), bytes);
-                }
+                return store(append, bytes, tablet, addRows);
             }
         }
         return Outcome.DONE;
@@ -401,12 +400,17 @@ public final class Manifest implements LogState {
         }
         writers.streams().forEach(tablet.streams()::adopt);
         writers.transactions().forEach(tablet.transactions()::adopt);
+        writers.keys().forEach(tablet.keys()::addIfNew);
         return Outcome.DONE;
     }
 
-    private void countWrite(Tablet tablet, int rows, int bytes) {
-        rowsAdded += rows;
-        active.count(tablet, rows, bytes, writtenAtMillis);
+    private Outcome store(LogRecord.Append append, int bytes, Tablet tablet, Runnable addRows) {
+        if (append.rows() > 0) {
+            addRows.run();
+            rowsAdded += append.rows();
+            active.count(tablet, append.rows(), bytes, writtenAtMillis);
+        }
+        return Outcome.DONE;
     }
 
     private Outcome create(LogRecord.Create create) {

@@ -215,6 +215,7 @@ public final class Reconciler {
     private void noteHole(Tablet tablet) {
         holed.add(tablet.ref().table());
         tablet.streams().stopThoseWithRows();
+        tablet.keys().doubtAll();
         tablet.transactions().replaceAll(SavedTransaction::stoppedIfItHasRows);
     }
 

@@ -141,18 +141,21 @@ public final class Streams {
     /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
     public Optional<String> whyStopped(TableName table, String stream) {
         StreamEntry entry = copyOf(stream);
-        Optional<StreamEntry> stopped = entry != null
-                ? Optional.of(entry).filter(Streams::isStopped)
-                : entries.subMap(STAND_IN, STAND_IN + Character.MAX_VALUE).values().stream()
-                        .map(LiveStream::entry)
-                        .filter(Streams::isStopped)
-                        .findFirst();
+        Optional<StreamEntry> stopped = entry != null ? Optional.of(entry).filter(Streams::isStopped) : standIn();
         return stopped.map(cause -> "stream \"" + stream + "\" of " + table + " was stopped by accept-loss, because "
                 + (entry == null
                         ? "the table holds rows of streams that it no longer knows, and this may be one"
                         : "its offset, " + entry.nextOffset() + ", may not match the rows that the table holds")
                 + ". Find out which rows are there, run `tidewater stream delete " + table + " " + cause.name()
                 + "`, and send only the others");
+    }
+
+    /** See {@link #stopAll}. */
+    Optional<StreamEntry> standIn() {
+        return entries.subMap(STAND_IN, STAND_IN + Character.MAX_VALUE).values().stream()
+                .map(LiveStream::entry)
+                .filter(Streams::isStopped)
+                .findFirst();
     }
 
     public long lastToken() {

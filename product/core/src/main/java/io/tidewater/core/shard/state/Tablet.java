@@ -5,6 +5,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableRules;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
@@ -27,6 +28,7 @@ public final class Tablet {
 
     private final TabletRef ref;
     private final Streams streams;
+    private final PostKeys keys;
     private final Transactions transactions;
     private final StagedParts staged;
     private final Generations generations;
@@ -46,6 +48,7 @@ public final class Tablet {
             TableDefinition definition,
             int index,
             Streams streams,
+            List<SavedKey> keys,
             List<SavedTransaction> transactions,
             List<StagedBatch> staged,
             Generations generations,
@@ -54,6 +57,7 @@ public final class Tablet {
         this.ref = new TabletRef(definition.name(), definition.id(), index);
         this.definition = definition;
         this.streams = streams;
+        this.keys = new PostKeys(keys);
         this.transactions = new Transactions(definition.name(), transactions);
         this.staged = new StagedParts(staged);
         this.generations = generations;
@@ -66,6 +70,7 @@ public final class Tablet {
                 definition,
                 index,
                 new Streams(List.of(), List.of(), 0),
+                List.of(),
                 List.of(),
                 List.of(),
                 new Generations(holdings, 0, List.of(), List.of(), 1),
@@ -92,6 +97,7 @@ public final class Tablet {
                 definition,
                 saved.index(),
                 new Streams(saved.streams(), saved.formerWriters(), saved.lastToken()),
+                saved.keys(),
                 saved.transactions(),
                 saved.staged(),
                 generations,
@@ -122,6 +128,7 @@ public final class Tablet {
                 streams.entries(),
                 streams.formerWriters(),
                 streams.lastToken(),
+                keys.entries(),
                 transactions.entries(),
                 staged.batches(),
                 generations.retiredThrough(),
@@ -156,6 +163,10 @@ public final class Tablet {
         return streams;
     }
 
+    public PostKeys keys() {
+        return keys;
+    }
+
     /** Only a home has any. */
     public Transactions transactions() {
         return transactions;
@@ -167,7 +178,7 @@ public final class Tablet {
 
     /** About how much memory it keeps for its writers, besides rows. */
     long writerBytes() {
-        return streams.sizeBytes() + transactions.sizeBytes() + staged.sizeBytes();
+        return streams.sizeBytes() + keys.sizeBytes() + transactions.sizeBytes() + staged.sizeBytes();
     }
 
     public Generations generations() {

@@ -2,6 +2,7 @@ package io.tidewater.core.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -16,6 +17,8 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedDigest;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -24,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,62 @@ class ManifestTest {
                 .isEqualTo(new Outcome.Opened(new StreamState("s", 2, 10, null, 0)));
         assertRefused(append(1, 0, 10), ErrorCode.STREAM_FENCED);
         assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
+    }
+
+    @Test
+    void aPostIsStoredOnceUntilItsKeyIsForgotten() {
+        assertThat(log(post("late", 7, 2000))).isEqualTo(Outcome.DONE);
+        assertThat(log(post("soon", 7, 1000))).isEqualTo(Outcome.DONE);
+        log(new LogRecord.ForgetKeys(CLICKS, 999));
+        assertThat(log(post("soon", 7, 5000))).isEqualTo(Outcome.DONE);
+        assertRefused(post("soon", 8, 5000), ErrorCode.KEY_REUSED);
+        assertThat(logged()).hasSize(2);
+
+        log(new LogRecord.ForgetKeys(CLICKS, 1000));
+        assertThat(log(post("soon", 8, 5000))).isEqualTo(Outcome.DONE);
+        assertRefused(post("late", 8, 5000), ErrorCode.KEY_REUSED);
+        assertThat(logged()).hasSize(3);
+    }
+
+    @Test
+    void keysPastTheRationAreRefusedAndTakeNoRoomFromStreams() {
+        log(new LogRecord.Ration(1024L));
+        for (int key = 0; key < 8; key++) {
+            assertThat(log(post("k" + key, 7, 1000))).isEqualTo(Outcome.DONE);
+        }
+        assertRefused(post("k8", 7, 1000), ErrorCode.TOO_MANY_KEYS);
+        assertThat(log(post("k0", 7, 1000))).isEqualTo(Outcome.DONE);
+        assertThat(log(new LogRecord.Open(CLICKS, "other", "w", 0))).isInstanceOf(Outcome.Opened.class);
+        assertThat(logged()).hasSize(8);
+    }
+
+    @Test
+    void aFullTabletRefusesNewKeysForgetsNoneAndGivesItsMemoryBack() {
+        long before = manifest.stateBytes();
+        applyAsItIs(post("first", 7, 1000));
+        List<SavedKey> rest = IntStream.range(1, Limits.MAX_KEYS_PER_TABLET)
+                .mapToObj(key -> new SavedKey(0, key, 1000, 0, 0))
+                .toList();
+        applyAsItIs(new LogRecord.Adopted(CLICKS, List.of(), List.of(), rest));
+
+        assertThat(applyAsItIs(post("new", 7, 1000))).hasFieldOrPropertyWithValue("code", ErrorCode.TOO_MANY_KEYS);
+        assertThat(applyAsItIs(post("first", 7, 1000))).isEqualTo(Outcome.DONE);
+        assertThat(logged()).hasSize(1);
+        applyAsItIs(new LogRecord.ForgetKeys(CLICKS, 1000));
+        assertThat(manifest.stateBytes()).isEqualTo(before);
+    }
+
+    @Test
+    void afterALossNoPostIsAnsweredFromKeysThatMayBeWrong() {
+        log(post("before", 7, 1000));
+        manifest = new Manifest(manifest.snapshot().withoutRows());
+        assertThat(new Reconciler(List.of(manifest), Set.of(SHARD), 0).holed()).containsExactly(NAME);
+        assertRefused(post("before", 7, 1000), ErrorCode.KEY_REUSED);
+        assertThat(log(post("after", 7, 1000))).isEqualTo(Outcome.DONE);
+
+        manifest.find(CLICKS).streams().stopAll(0, 1);
+        manifest = new Manifest(manifest.snapshot());
+        assertRefused(post("unknown", 7, 1000), ErrorCode.STREAM_FENCED);
     }
 
     /** One object, so that nothing is read back from a snapshot between the records. */
@@ -273,6 +333,12 @@ class ManifestTest {
         return outcome;
     }
 
+    private Outcome applyAsItIs(LogRecord record) {
+        return manifest.apply(
+                        new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, List.of(record)))
+                .getFirst();
+    }
+
     private void assertRefused(LogRecord record, ErrorCode code) {
         assertThat(log(record))
                 .isInstanceOfSatisfying(
@@ -298,6 +364,11 @@ class ManifestTest {
 
     private static LogRecord.Append append(long token, long offset, int rows) {
         return new LogRecord.Append(CLICKS, "s", token, offset, 0, 0, null, rows, new byte[rows], null);
+    }
+
+    private static LogRecord.Append post(String name, long digest, long untilMillis) {
+        return new LogRecord.Append(CLICKS, "", 0, 0, 0, 0, null, 1, new byte[] {1}, new SavedDigest(digest, 0, 0))
+                .asPost(name, untilMillis);
     }
 
     private static LogRecord.Merged merged(long rows, long upload) {

@@ -218,14 +218,16 @@ class TransactionsTest {
                 hash == 0 ? 0 : 1,
                 new byte[] {1},
                 hash == 0 ? null : new SavedDigest(hash, hash, hash),
-                true);
+                true,
+                null);
     }
 
     private static LogRecord adoption(String name, long offset, long commits) {
         return new LogRecord.Adopted(
                 HOME,
                 List.of(new LogRecord.AdoptedStream(name, offset, null, 0)),
-                List.of(new LogRecord.AdoptedTransaction(name, commits, 0, null, false)));
+                List.of(new LogRecord.AdoptedTransaction(name, commits, 0, null, false)),
+                List.of());
     }
 
     private static StagedBatch batch(int index, String listKey) {

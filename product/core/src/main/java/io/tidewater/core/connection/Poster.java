@@ -1,0 +1,102 @@
+package io.tidewater.core.connection;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.protocol.routing.Caller;
+import io.tidewater.protocol.routing.Operation;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the rows of plain posts, for the node that received them. Looking a table up costs a write to its log, so a recent
+ * definition is tried first: a tablet refuses a new post in any schema but its latest. Thread-safe if its map is.
+ */
+public final class Poster {
+    /** The refusals that an outdated definition may be the cause of. */
+    private static final Set<ErrorCode> WORTH_A_LOOK_UP =
+            EnumSet.of(ErrorCode.BAD_ROWS, ErrorCode.BAD_REQUEST, ErrorCode.SCHEMA_CONFLICT, ErrorCode.NO_SUCH_TABLE);
+
+    /** A post's rows. */
+    public interface Body {
+        /** One batch in the native encoding of the table's last schema. */
+        CompletableFuture<byte[]> encodeFor(TableDefinition table);
+    }
+
+    private record Post(
+            Operation operation, long number, @Nullable String key, Body body) {}
+
+    private final String id;
+    private final Map<TableName, TableDefinition> recent;
+    private final AtomicLong posts = new AtomicLong();
+
+    /**
+     * @param id drawn at random. All its posts share it as their stream's name, so that a connection binds it once for a tablet
+     * @param recent may forget any entry
+     */
+    public Poster(String id, Map<TableName, TableDefinition> recent) {
+        this.id = id;
+        this.recent = recent;
+    }
+
+    /** Gives the number of rows once they are durable, now or by an earlier post with this key. */
+    public CompletableFuture<Long> post(Caller caller, TableName table, @Nullable String key, Body body) {
+        return Operation.run(caller, operation -> {
+            var post = new Post(operation, posts.incrementAndGet(), key, body);
+            TableDefinition known = recent.get(table);
+            return known != null ? send(post, known) : lookUp(post, table).thenCompose(found -> send(post, found));
+        });
+    }
+
+    private CompletableFuture<Long> send(Post post, TableDefinition table) {
+        return post.body
+                .encodeFor(table)
+                .thenCompose(rows -> post.operation.call(callFor(post, table, rows)))
+                .thenApply(Reply.Appended::nextOffset)
+                .exceptionallyCompose(failure -> sendIfOutdated(post, table, failure));
+    }
+
+    private CompletableFuture<Long> sendIfOutdated(Post post, TableDefinition tried, Throwable failure) {
+        if (!WORTH_A_LOOK_UP.contains(TidewaterException.from(failure).code())) {
+            return Futures.failed(failure);
+        }
+        return lookUp(post, tried.name())
+                .thenCompose(found -> found.equals(tried) ? Futures.failed(failure) : send(post, found));
+    }
+
+    private CompletableFuture<TableDefinition> lookUp(Post post, TableName table) {
+        return post.operation.call(new Call.DescribeTable(table)).thenApply(reply -> {
+            recent.put(table, reply.definition());
+            return reply.definition();
+        });
+    }
+
+    private Call.Append callFor(Post post, TableDefinition table, byte[] rows) {
+        int tablet = post.key == null
+                ? (int) (post.number % table.tablets())
+                : HashSpace.tabletOf(post.key, table.tablets());
+        return new Call.Append(
+                table.name(),
+                table.id(),
+                tablet,
+                id,
+                0,
+                0,
+                post.number,
+                table.schemaId(),
+                post.key,
+                RowFormat.NATIVE,
+                rows,
+                Call.Append.Purpose.POST);
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.StoreTime;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Says how long each post's key is kept, and logs the records that forget keys. It goes by the store's clock, so that a node whose
+ * own is wrong cuts no promise short. Runs on the loop.
+ */
+final class KeyExpirer {
+    /** Only a node repeats a post that came without a key, and it gives up within a minute. */
+    private static final Duration WITHOUT_A_KEY = Duration.ofMinutes(5);
+
+    /** Keys expire together in so many steps of their time, so that forgetting them takes few records. */
+    private static final int STEPS = 60;
+
+    private final ShardContext context;
+    private final Set<Tablet> tablets = new LinkedHashSet<>();
+    private boolean running;
+
+    KeyExpirer(ShardContext context) {
+        this.context = context;
+        context.manifest().tablets().forEach(this::watch);
+    }
+
+    /** The record of a post. Its name is what makes two posts the same, and no key can spell that of a post without one. */
+    LogRecord.Append recordOf(LogRecord.Append sent) {
+        String key = sent.cursor();
+        long keptMillis = (key == null ? WITHOUT_A_KEY : context.settings().keyRetention()).toMillis();
+        long step = Math.ceilDiv(keptMillis, STEPS);
+        return sent.asPost(
+                key == null ? "#" + sent.sequence() + " " + sent.stream() : "=" + key,
+                Math.ceilDiv(now().latestMillis() + keptMillis, step) * step);
+    }
+
+    /** Must be told of each tablet that has gained keys. A shard that never has any runs no timer. */
+    void watch(Tablet tablet) {
+        if (tablet.keys().size() > 0 && tablets.add(tablet) && !running) {
+            running = true;
+            context.chores().repeat(context.settings().sweepInterval(), this::round);
+        }
+    }
+
+    private CompletableFuture<Void> round() {
+        tablets.removeIf(tablet -> tablet.isDropped() || tablet.keys().size() == 0);
+        long now = now().earliestMillis();
+        return Futures.allOf(tablets.stream()
+                .filter(tablet -> tablet.keys().anyExpiredAt(now))
+                .map(tablet -> context.log().submit(new LogRecord.ForgetKeys(tablet.ref(), now), ShardLog.Pace.GATHER))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private StoreTime now() {
+        long own = context.env().loop().wallMillis();
+        return context.env()
+                .store()
+                .storeTime(context.manifest().folder().log())
+                .orElse(new StoreTime(own, own));
+    }
+}

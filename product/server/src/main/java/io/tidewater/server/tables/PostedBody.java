@@ -1,0 +1,96 @@
+package io.tidewater.server.tables;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.connection.Poster;
+import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.formats.WholeInput;
+import io.tidewater.protocol.routing.Caller;
+import io.tidewater.server.http.Exchange;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Turns a post's body into a batch, within the node's memory for decoding, and brings its new columns to a table that gains them. */
+record PostedBody(Exchange exchange, Caller caller, WholeInput input, DecodingMemory memory, Executor bulk)
+        implements Poster.Body {
+    /** Rows seldom take more than this many times their text. Those that do are read again, with room for the stated limit. */
+    private static final int USUAL_GROWTH = 8;
+
+    private static final int LEAST_ALLOWANCE_BYTES = 256 << 10;
+
+    /** Columns grow by doubling, and are then encoded. */
+    private static final int COPIES = 3;
+
+    /** The number of threads bounds what bodies this small take, so they need not wait behind large ones. */
+    private static final int UNCOUNTED_BYTES = 2 << 20;
+
+    @Override
+    public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
+        return encode(table.schema())
+                .exceptionallyCompose(failure -> has(failure, ErrorCode.BAD_ROWS)
+                                && table.rules().gaining().on()
+                        // The refusal has the poster look the table up again.
+                        ? bringColumns(table).thenCompose(_ -> Futures.failed(failure))
+                        : Futures.failed(failure));
+    }
+
+    /** Every row is checked first, so that a body which will be refused adds no column. */
+    private CompletableFuture<Void> bringColumns(TableDefinition table) {
+        return withMemory(usualBytes(), () -> input.newColumns(table.schema()))
+                .thenCompose(found ->
+                        found.map(columns -> bringIfRowsFit(table, columns)).orElseGet(Futures::done));
+    }
+
+    private CompletableFuture<Void> bringIfRowsFit(TableDefinition table, Schema columns) {
+        return encode(table.history().with(columns))
+                .thenCompose(rows -> BatchCodec.rowCount(rows) == 0
+                        ? Futures.done()
+                        : exchange.tie(caller.call(new Call.BringColumns(table, columns)))
+                                .thenAccept(_ -> {}));
+    }
+
+    private CompletableFuture<byte[]> encode(Schema schema) {
+        return encode(schema, usualBytes())
+                .exceptionallyCompose(failure ->
+                        has(failure, ErrorCode.LIMIT_EXCEEDED) && usualBytes() < Limits.MAX_DECOMPRESSED_BYTES
+                                ? encode(schema, Limits.MAX_DECOMPRESSED_BYTES)
+                                : Futures.failed(failure));
+    }
+
+    private CompletableFuture<byte[]> encode(Schema schema, int limitBytes) {
+        return withMemory(limitBytes, () -> {
+            byte[] batch = BatchCodec.encode(input.decode(schema, limitBytes));
+            BatchCodec.checkSize(batch.length);
+            exchange.countBytes(batch.length - input.sentBytes());
+            return batch;
+        });
+    }
+
+    private <T> CompletableFuture<T> withMemory(int rowBytes, Supplier<T> work) {
+        long bytes = input.plainBytes() + (long) COPIES * rowBytes;
+        DecodingMemory.Lease lease = memory.lease();
+        Supplier<T> unlessAbandoned = () -> {
+            exchange.checkConnected();
+            return work.get();
+        };
+        return Futures.done()
+                .thenComposeAsync(_ -> lease.take(bytes > UNCOUNTED_BYTES ? bytes : 0, unlessAbandoned, bulk), bulk)
+                .whenComplete((_, _) -> lease.giveBack());
+    }
+
+    private int usualBytes() {
+        return (int) Math.min(
+                Limits.MAX_DECOMPRESSED_BYTES, LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * input.plainBytes());
+    }
+
+    private static boolean has(Throwable failure, ErrorCode code) {
+        return TidewaterException.from(failure).code() == code;
+    }
+}

@@ -1,0 +1,108 @@
+"""Plain posts land once through a kill and restores, and the recipe of docs/posting-rows.md prints what it says."""
+
+import http.client
+import json
+import os
+import re
+import subprocess
+import threading
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count, cycle
+from pathlib import Path
+
+from frail import FrailCluster
+from harness import CLEAN_ENV, PATIENCE_S, ROOT, wait_until
+from repairs import stop_nodes
+
+TABLE, VAULT, NEW = "shop.hooks", "s3://lake/vault", "s3://lake/new"
+ROWS_EACH = 3
+
+
+def status_of_post(url: str, key: int, first_id: int, table: str = TABLE) -> int | None:
+    body = json.dumps([{"id": first_id + i} for i in range(ROWS_EACH)]).encode()
+    request = urllib.request.Request(f"{url}/v1/tables/{table}/rows", body, {"Idempotency-Key": f"hook-{key}"})
+    try:
+        with urllib.request.urlopen(request, timeout=PATIENCE_S) as response:
+            return response.status
+    except urllib.error.HTTPError as refusal:
+        return refusal.code
+    except (OSError, http.client.HTTPException):
+        return None
+
+
+def post(urls: list[str], key: int, first_id: int, table: str = TABLE) -> int | None:
+    """Repeats it at one node after another, until the answer is final."""
+    nodes = cycle(urls[key % len(urls) :] + urls)
+    statuses: list[int | None] = []
+
+    def is_answered() -> bool:
+        statuses.append(status_of_post(next(nodes), key, first_id, table))
+        return statuses[-1] not in (None, 429, 503)
+
+    wait_until(is_answered, "a post's answer")
+    return statuses[-1]
+
+
+def run_the_recipe(frail: FrailCluster, folder: Path) -> None:
+    page = (ROOT / "docs/posting-rows.md").read_text()
+    [(recipe, shown)] = re.findall(r"```sh\n(.*?)```\n\n```text\n(.*?)```", page, re.DOTALL)
+    env = {**CLEAN_ENV, **frail.env, "PATH": f"{ROOT}:{os.environ['PATH']}"}
+    for script in (recipe, recipe[recipe.index("curl") :]):
+        printed = subprocess.check_output(["bash", "-euc", script], cwd=folder, env=env, text=True)
+        assert printed.splitlines()[-1] == shown.strip()
+    assert sorted(frail.scan("shop.orders")["item"].to_pylist()) == ["jam", "tea"]
+
+
+def post_through_a_kill(frail: FrailCluster) -> int:
+    """Gives the number of keys that were used."""
+    keys, ended = count(), threading.Event()
+    statuses: list[int | None] = []
+
+    def keep_posting() -> None:
+        while not ended.is_set():
+            key = next(keys)
+            statuses.append(post(frail.urls, key, key * ROWS_EACH))
+
+    owner = frail.json("status", TABLE)["tablets"][0]["owner"]
+    with ThreadPoolExecutor(8) as pool:
+        senders = [pool.submit(keep_posting) for _ in range(8)]
+        try:
+            wait_until(lambda: len(statuses) >= 40, "posts before the kill")
+            frail.nodes[frail.urls.index(owner)].kill()
+            before = len(statuses)
+            wait_until(lambda: len(statuses) >= before + 40, "posts after the kill")
+        finally:
+            ended.set()
+    for sender in senders:
+        sender.result()
+    assert set(statuses) == {200}
+    return len(statuses)
+
+
+def assert_repeats_add_nothing(frail: FrailCluster, keys: int, table: str) -> None:
+    with ThreadPoolExecutor(16) as pool:
+        assert set(pool.map(lambda key: post(frail.urls, key, key * ROWS_EACH, table), range(keys))) == {200}
+    assert post(frail.urls, 0, -100, table) == 422
+    assert sorted(frail.scan(table)["id"].to_pylist()) == list(range(keys * ROWS_EACH))
+
+
+def test_posts_land_once_through_a_kill_and_restores(frail: FrailCluster, tmp_path: Path) -> None:
+    frail.start_nodes()
+    run_the_recipe(frail, tmp_path)
+
+    frail.run("table", "create", TABLE, "--columns", "gone string, id long", "--tablets", 3)
+    frail.run("table", "drop-column", TABLE, "gone", "--yes")
+    keys = post_through_a_kill(frail)
+    assert_repeats_add_nothing(frail, keys, TABLE)
+
+    frail.run("backup", "--to", VAULT)
+    frail.run("restore", "--from", VAULT, "--table", TABLE, "--as", "shop.copy")
+    assert_repeats_add_nothing(frail, keys, "shop.copy")
+
+    stop_nodes(frail)
+    frail.run("restore", "--from", VAULT, "--store", NEW)
+    frail.env["TIDEWATER_STORE"] = NEW
+    frail.start_nodes()
+    assert_repeats_add_nothing(frail, keys, TABLE)
