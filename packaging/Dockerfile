@@ -1,4 +1,4 @@
-# Makes an image from the tarball that scripts/package writes. See docs/kubernetes.md.
+# Makes an image from the tarball that scripts/package writes. See docs/operations.md.
 FROM eclipse-temurin:25-jdk
 
 ADD tidewater-*.tar.gz /opt/

@@ -3,6 +3,7 @@
 
 import re
 import sys
+from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -72,18 +73,40 @@ def index() -> str:
     return page
 
 
+def prose_of(page: Path) -> str:
+    return re.sub(r"(?ms)^ *```.*?^ *```", "", page.read_text())
+
+
+@cache
+def anchors_of(page: Path) -> set[str]:
+    """Each heading's anchor, as GitHub spells it."""
+    return {
+        re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
+        for heading in re.findall(r"(?m)^#+ (.*)", prose_of(page))
+    }
+
+
+def leads_somewhere(page: Path, link: str) -> bool:
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    return target.exists() and (not anchor or anchor in anchors_of(target))
+
+
 def broken_links() -> list[str]:
     pages = [
         *ROOT.glob("*.md"),
         *ROOT.glob("docs/*.md"),
         *ROOT.glob("examples/*.md"),
+        *ROOT.glob("workloads/*.md"),
+        *ROOT.glob("product/*/*.md"),
+        *ROOT.glob("proof/*/*.md"),
         *JOURNAL.rglob("*.md"),
     ]
     return [
-        f"{page.relative_to(ROOT)}: there is no {target}"
+        f"{page.relative_to(ROOT)}: there is no {link}"
         for page in pages
-        for target in re.findall(r"\]\((?!https?:)([\w./-]+)[#)]", page.read_text())
-        if not (page.parent / target).exists()
+        for link in re.findall(r"\]\(([\w./#-]+)\)", prose_of(page))
+        if not leads_somewhere(page, link)
     ]
 
 

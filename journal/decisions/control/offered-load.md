@@ -83,7 +83,7 @@ The last row is the price. It delays only the status: a hand-over first pings it
 
 ## Counts at 300 nodes
 
-These counts come from the real nodes in the [simulator](../../../docs/simulator.md):
+These counts come from the real nodes in the [simulator](../../../docs/testing.md#the-simulator):
 `mvn -pl proof/simulator -am test -Dtest=ScaleTest -Dnodes=300 -Dsurefire.failIfNoSpecifiedTests=false`. Each is the worst second's.
 
 | phase | takes | pings from a node | heartbeat reads | heartbeat writes |

@@ -1,4 +1,4 @@
-"""The one layer of retries: where each call goes, and when it goes again. docs/connection.md has the rules."""
+"""The one layer of retries: where each call goes, and when it goes again. Java's protocol.routing has the rules."""
 
 import asyncio
 from collections.abc import Callable

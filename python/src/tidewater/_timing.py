@@ -1,4 +1,4 @@
-"""When the client acts, in seconds. The values are the Java client's, and docs/connection.md gives their reasons."""
+"""When the client acts, in seconds. The values are the Java client's, whose protocol.routing gives the reasons."""
 
 import asyncio
 from collections.abc import Awaitable, Iterable

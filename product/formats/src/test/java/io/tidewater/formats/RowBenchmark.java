@@ -25,7 +25,7 @@ import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.util.ValueVectorUtility;
 
-/** Prints what each step of the row path costs one thread, for rows like the main workload's. See docs/rows.md. */
+/** Prints what each step of the row path costs one thread, for rows like the main workload's. See docs/performance.md. */
 final class RowBenchmark {
     private static final Schema SCHEMA = Schema.parse("""
             row_id long not null, due_at timestamptz not null, user long, visit uuid, country string, device string,

@@ -24,7 +24,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Measures the lake alone, on one thread and without a network. docs/base-tables.md has the command and the figures. */
+/** Measures the lake alone, on one thread and without a network. docs/performance.md has the command. */
 final class LakeBenchmark {
     static final Schema EVENTS = Schema.parse("""
             row_id long not null, due_at timestamptz not null, user long not null, visit uuid not null,

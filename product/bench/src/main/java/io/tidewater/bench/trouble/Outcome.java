@@ -17,7 +17,7 @@ import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
-/** Writes a trial's last line. docs/bench.md defines its keys. */
+/** Writes a trial's last line. workloads/REPORT.md defines its keys. */
 record Outcome(ObjectNode figures, Workload workload, long normalRate, Tally tally, Watch watch) {
     /** The time that a cluster gets to react, before what it serves is counted. */
     private static final int GRACE_SECONDS = 5;

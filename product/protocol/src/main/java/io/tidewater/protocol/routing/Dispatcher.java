@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Where each call goes, and when it goes again. docs/connection.md has the rules. Runs on the scheduler only. */
+/** Where each call goes, and when it goes again. The package comment has the rules. Runs on the scheduler only. */
 @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 final class Dispatcher implements Transport.Watcher {
     /** A hand-over takes one hint, or two if this router is far behind. More suggest nodes that disagree. */

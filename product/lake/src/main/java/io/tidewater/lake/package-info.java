@@ -1,0 +1,61 @@
+/**
+ * Base tables, as Iceberg v2 tables of Parquet files. docs/base-tables.md says what readers see. This comment defines
+ * what Tidewater stores beyond Iceberg's and Parquet's specifications. It is part of the stored format, so a change
+ * needs a new format version.
+ *
+ * <h2>Names</h2>
+ *
+ * <p>A table's folder is {@code objects/tables/HASH-BUCKET}. Each name ends in the CRC-32C of the object, as eight
+ * lower-case hex digits, and an extension. Before that it has:
+ *
+ * <ul>
+ *   <li>{@code dN-sSCHEMA} for a {@code .parquet} file of a merge, or {@code dN-rBYTES-sSCHEMA} if so many bytes are
+ *       in uncompressed pages.
+ *   <li>{@code cN-tSTAMPS-sSCHEMA} for one that maintenance wrote. A sorted one has {@code -oORDER} after its number,
+ *       and so has a manifest of only such files.
+ *   <li>{@code mSCHEMA-sOLDEST} for a manifest, where OLDEST is the oldest schema among its files. A
+ *       {@code .fresh.avro} is folded by the next round, the {@code .working.avro} lists the files that may still be
+ *       compacted, and a {@code .settled.avro} is left alone by compaction.
+ *   <li>{@code pRANGE-mSCHEMA-sOLDEST} for a {@code .shelf.avro}, which lists small files for which the working
+ *       manifest had no room.
+ *   <li>{@code l} for a {@code .list.avro}, and {@code h} for a {@code .history.json}.
+ *   <li>{@code v-3} for a {@code .metadata.json}, or {@code v-3o} while it has files that are yet to be rewritten for
+ *       stock readers.
+ * </ul>
+ *
+ * <p>{@code rBYTES-} before a manifest's or a version's name counts uncompressed pages. Names from earlier formats can
+ * lack these numbers, and have {@code v} or {@code v-2}.
+ *
+ * <h2>Data files</h2>
+ *
+ * <p>Each page has a CRC-32. The footer's CRC-32C is in the four bytes before it, little-endian. A dot in a column's
+ * name is stored as {@code _x2E}, outside lists and maps. A schema root named {@code table_blank_above_N} says that
+ * the fields with ids above N were added, and are null in every row. In format 2 it is {@code table_blank_from_N}, and
+ * N columns precede them.
+ *
+ * <p>The rows of a merged file have its data sequence number as their stamp, and so have those of a file that format 1
+ * or 2 rewrote. In any other file's name, STAMPS is {@code LOWEST_HIGHEST_BYTES}. Unless the two stamps are equal,
+ * that many bytes lie just before the footer's checksum. They are one Zstandard frame and its CRC-32C, little-endian.
+ * The frame holds Avro longs: the first row's stamp, and then, for each run of rows with one stamp, twice its
+ * difference from the first. For a run of several rows, 1 is added and their count follows.
+ *
+ * <h2>Metadata</h2>
+ *
+ * <p>The metadata log is empty. {@code Summary} defines the keys that snapshots' summaries gain. The table's
+ * properties are:
+ *
+ * <ul>
+ *   <li>{@code tidewater.position}, the version's position.
+ *   <li>{@code tidewater.purges}, pairs of {@code sequence:time}. The snapshots before that sequence number reach
+ *       removed rows, and expire at that time.
+ *   <li>{@code tidewater.replacements}, the JSON of {@code Replacements}.
+ *   <li>{@code tidewater.history}, which lists the {@code .history.json} objects, oldest first, as
+ *       {@code key:count:time:sequence}. The sequence number is the first snapshot's, and format 2 has none. The time
+ *       is that of the first append after that snapshot, or 2^63 - 1 until a round has seen one.
+ * </ul>
+ *
+ * <p>A history object holds {@code snapshots}, in Iceberg's JSON, and {@code replaced}, the other keys that go when
+ * they expire. Those snapshots' summaries are cut short. In what the catalog serves, the {@code overwrite} that stands
+ * for expired history has its snapshot's id with bit 51 flipped.
+ */
+package io.tidewater.lake;

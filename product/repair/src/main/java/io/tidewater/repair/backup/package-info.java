@@ -1,0 +1,12 @@
+/**
+ * Backups of a running cluster, made from its store alone.
+ *
+ * <p>A backup reads each shard's log as a standby does, up to four shards at a time, and copies the objects that its
+ * tables name. Rows that are only in the log become packs. It holds back no deletion: if an object goes before it is
+ * copied, that table is read again.
+ *
+ * <p>A table's tablets lie in several logs. Its home is read first and the others after it, so the base table holds no
+ * row beyond their offsets. Those logs are followed from before the home is read, and merges that are retired
+ * meanwhile are remembered, so a busy table cannot starve the backup.
+ */
+package io.tidewater.repair.backup;
