@@ -27,7 +27,8 @@ final class Figures {
     private final List<Wait> checkpoints = new ArrayList<>();
     private Events events = new Events(0, 0, 0, 0);
     private long originNanos;
-    private double calmSince = Rig.END;
+    private int troubleEnd;
+    private double calmSince;
 
     /** The classes of table. */
     enum Tables {
@@ -70,10 +71,10 @@ final class Figures {
     double served(Tables which) {
         int from = Rig.START + GRACE_SECONDS;
         return (double) of(appends, which)
-                        .filter(wait -> within(wait.ended, from, Rig.END))
+                        .filter(wait -> within(wait.ended, from, troubleEnd))
                         .count()
                 / of(appends, which)
-                        .filter(wait -> within(wait.due, from, Rig.END))
+                        .filter(wait -> within(wait.due, from, troubleEnd))
                         .count();
     }
 
@@ -89,7 +90,7 @@ final class Figures {
 
     /** The same, without the trouble's first seconds. */
     double appendP99(Tables which, int afterSeconds) {
-        return p99(of(appends, which).filter(wait -> within(wait.due, Rig.START + afterSeconds, Rig.END)));
+        return p99(of(appends, which).filter(wait -> within(wait.due, Rig.START + afterSeconds, troubleEnd)));
     }
 
     double burstP99(Tables which) {
@@ -102,7 +103,7 @@ final class Figures {
 
     /** From the trouble's end until under 0.5% of streams are 3 s behind, for good. */
     double backIn() {
-        return calmSince - Rig.END;
+        return calmSince - troubleEnd;
     }
 
     /** For how much of the trouble this node went on taking appends. */
@@ -133,7 +134,9 @@ final class Figures {
         return events;
     }
 
-    void begin() {
+    void begin(int endOfTrouble) {
+        troubleEnd = endOfTrouble;
+        calmSince = endOfTrouble;
         originNanos = world.nowNanos();
     }
 
@@ -160,13 +163,13 @@ final class Figures {
     }
 
     void acknowledgedBy(String node) {
-        if (now() < Rig.END) {
+        if (now() < troubleEnd) {
             lastAcknowledgements.put(node, now());
         }
     }
 
     void sample(boolean isBehind) {
-        if (now() >= Rig.END) {
+        if (now() >= troubleEnd) {
             calmSince = isBehind ? NEVER : Math.min(calmSince, now());
         }
     }
@@ -183,7 +186,7 @@ final class Figures {
     @Override
     public String toString() {
         var text = new StringBuilder("stored %.0f batches/s, back in %.0f s, %s"
-                .formatted(stored(Rig.START + GRACE_SECONDS, Rig.END), backIn(), events));
+                .formatted(stored(Rig.START + GRACE_SECONDS, troubleEnd), backIn(), events));
         for (Tables which : EnumSet.copyOf(classes.values())) {
             if (of(appends, which).findAny().isPresent()) {
                 text.append("%n  %-8s served %.2f, append p99 %.2f s, burst p99 %.2f s"

@@ -113,6 +113,11 @@ final class Load {
         surging.forEach(stream -> stream.sendEvery(interval, Rig.END));
     }
 
+    /** Until that second, each stream of the normal load sends so many times as much. */
+    void multiply(double times, int untilSecond) {
+        steady.forEach(stream -> stream.sendEvery(Duration.ofNanos((long) (1e9 / (times - 1))), untilSecond));
+    }
+
     /** Until the trouble's end, those jobs send as much as is acknowledged. */
     void saturate() {
         for (int i = 0; i < SATURATING_BATCHES; i++) {

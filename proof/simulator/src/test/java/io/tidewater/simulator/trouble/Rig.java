@@ -21,6 +21,7 @@ import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +56,17 @@ final class Rig {
         this(nodes, SEED);
     }
 
-    /** A node has half a core, and a hundredth of the default budgets, so that they fill in as many seconds as a real node's. */
     Rig(int nodes, long seed) {
+        this(Collections.nCopies(nodes, 0.5), seed);
+    }
+
+    /**
+     * A node has a hundredth of the default budgets, so that they fill in as many seconds as a real node's.
+     *
+     * @param speeds how much of a core each node has
+     */
+    Rig(List<Double> speeds, long seed) {
+        int nodes = speeds.size();
         world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
         figures = new Figures(world);
         var store = new SimulatedStore(world, BUCKETS);
@@ -85,9 +95,9 @@ final class Rig {
                         .build(),
                 store);
         cluster.setBudget(2 << 20, Sessions.ALLOWANCE_BYTES);
-        cluster.setHardware(new Hardware(1, 0.5, 12_500_000, 130), 1000);
         ending = new Ending(cluster);
-        for (int i = 0; i < nodes; i++) {
+        for (double speed : speeds) {
+            cluster.setHardware(new Hardware(1, speed, 12_500_000, 130), 1000);
             cluster.addMachine();
         }
         awaitSettled(nodes);
@@ -119,16 +129,21 @@ final class Rig {
 
     /** Starts the trouble at {@link #START}, heals everything at {@link #END}, and checks every table's rows at last. */
     Figures run(Runnable trouble) {
-        figures.begin();
+        return runUntil(END, trouble);
+    }
+
+    /** The same for a trouble that ends at another second. */
+    Figures runUntil(int end, Runnable trouble) {
+        figures.begin(end);
         load.begin();
         runTo(START);
         Figures.Events before = events();
         trouble.run();
         runTo(BURST);
         load.burst();
-        runTo(END);
+        runTo(end);
         cluster.heal();
-        for (int second = END; second < LAST_SECOND && figures.calmSeconds() < CALM_SECONDS; second++) {
+        for (int second = end; second < LAST_SECOND && figures.calmSeconds() < CALM_SECONDS; second++) {
             runTo(second + 1);
         }
         figures.end(events().since(before));
@@ -173,6 +188,10 @@ final class Rig {
                         .filter(node -> !node.host().dead())
                         .mapToLong(node -> node.count(what))
                         .sum();
+    }
+
+    long timesSetAside() {
+        return world.coverage().timesOf("logged: node {} cannot keep up while others can, so its shards move: {}");
     }
 
     private void awaitSettled(int nodes) {
