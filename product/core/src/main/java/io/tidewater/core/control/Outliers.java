@@ -29,6 +29,7 @@ final class Outliers {
     private static final double MOST_SHARES = 1.4;
 
     private record Wait(long low, long high) {}
+    static boolean opt(String s){return System.getProperty("opt","").contains(s);}
 
     private final Survey survey;
     private final ClusterMap map;
@@ -93,11 +94,14 @@ final class Outliers {
         boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
+        long pressed = able.stream().filter(n -> map.setsAside(n) || isPressed(n)).count();
+        boolean room = opt("T") ? pressed <= Math.ceilDiv(able.size(), 3) : !opt("H") || 2*pressed <= able.size();
+        boolean[] first = {able.stream().noneMatch(map::setsAside)};
         Stream<ClusterMap.Member> judged = Stream.concat(
                         able.stream().filter(node -> map.setsAside(node) && !hasMended(node, needed)),
                         able.stream()
                                 .filter(node -> !mostAreSlow && !catchingUp.contains(node.address()))
-                                .filter(node -> !map.setsAside(node) && isOutlier(node)))
+                                .filter(node -> !map.setsAside(node) && isOutlier(node)).filter(node -> {boolean ok = room || isStuck(node) || (opt("F") && first[0]); first[0]=false; return ok;}))
                 .limit(Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3)))
                 .map(ClusterMap.Member::of);
         // A slow node that falls silent or loses the store for a moment has not mended.
@@ -109,6 +113,8 @@ final class Outliers {
         return Stream.concat(judged, absent).toList();
     }
 
+    boolean isPressed(NodeStatus n){return answersOf(n).high() > timing.prompt().toMillis() || isFull(n);}
+    boolean isStuck(NodeStatus n){long l=timing.failureTimeout().toMillis(); return answersOf(n).low()>l || inMostLogs(n,w->w.lowMillis()>l);}
     /** The figures by which a node is judged, for an operator. */
     String describe(NodeStatus node) {
         return "it answers in " + answersOf(node).low() + " ms, against " + usualAnswer.high()
@@ -162,7 +168,7 @@ final class Outliers {
         boolean answersLate =
                 !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmlessAnswer(), usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
-        return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
+        return !opt("N") && (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
