@@ -29,7 +29,6 @@ final class Outliers {
     private static final double MOST_SHARES = 1.4;
 
     private record Wait(long low, long high) {}
-    static boolean opt(String s){return System.getProperty("opt","").contains(s);}
 
     private final Survey survey;
     private final ClusterMap map;
@@ -94,15 +93,14 @@ final class Outliers {
         boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
-        long pressed = able.stream().filter(n -> map.setsAside(n) || isPressed(n)).count();
-        boolean room = opt("T") ? pressed <= Math.ceilDiv(able.size(), 3) : !opt("H") || 2*pressed <= able.size();
-        boolean[] first = {able.stream().noneMatch(map::setsAside)};
+        List<NodeStatus> found = able.stream()
+                .filter(node -> !mostAreSlow && !catchingUp.contains(node.address()))
+                .filter(node -> !map.setsAside(node) && isOutlier(node))
+                .toList();
         Stream<ClusterMap.Member> judged = Stream.concat(
                         able.stream().filter(node -> map.setsAside(node) && !hasMended(node, needed)),
-                        able.stream()
-                                .filter(node -> !mostAreSlow && !catchingUp.contains(node.address()))
-                                .filter(node -> !map.setsAside(node) && isOutlier(node)).filter(node -> {boolean ok = room || isStuck(node) || (opt("F") && first[0]); first[0]=false; return ok;}))
-                .limit(Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3)))
+                        affordable(found))
+                .limit(mostToSpare())
                 .map(ClusterMap.Member::of);
         // A slow node that falls silent or loses the store for a moment has not mended.
         Stream<ClusterMap.Member> absent = map.aside().stream()
@@ -113,8 +111,35 @@ final class Outliers {
         return Stream.concat(judged, absent).toList();
     }
 
-    boolean isPressed(NodeStatus n){return answersOf(n).high() > timing.prompt().toMillis() || isFull(n);}
-    boolean isStuck(NodeStatus n){long l=timing.failureTimeout().toMillis(); return answersOf(n).low()>l || inMostLogs(n,w->w.lowMillis()>l);}
+    private int mostToSpare() {
+        return Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3));
+    }
+
+    /**
+     * The outliers that the cluster can do without. Near its capacity a little more work makes a node many times slower, so some
+     * node always stands out, and emptying it makes the next. A cluster without room therefore gives up one node on suspicion,
+     * and beyond that only those that hardly serve. Room is told by waits, since a node can be full far below its rating.
+     */
+    private Stream<NodeStatus> affordable(List<NodeStatus> outliers) {
+        if (able.stream().filter(node -> !hasRoom(node)).count() <= mostToSpare()) {
+            return outliers.stream();
+        }
+        int onSuspicion = able.stream().anyMatch(map::setsAside) ? 0 : 1;
+        return Stream.concat(
+                        outliers.stream().limit(onSuspicion), outliers.stream().filter(this::hardlyServes))
+                .distinct();
+    }
+
+    private boolean hasRoom(NodeStatus node) {
+        return !map.setsAside(node)
+                && !isFull(node)
+                && answersOf(node).high() <= timing.prompt().toMillis();
+    }
+
+    private boolean hardlyServes(NodeStatus node) {
+        return mostlyWaitsOver(timing.failureTimeout(), node);
+    }
+
     /** The figures by which a node is judged, for an operator. */
     String describe(NodeStatus node) {
         return "it answers in " + answersOf(node).low() + " ms, against " + usualAnswer.high()
@@ -133,7 +158,11 @@ final class Outliers {
 
     /** Whether work has queued there for most of the last seconds. */
     boolean isBehind(NodeStatus node) {
-        long limit = timing.suspicion().toMillis();
+        return mostlyWaitsOver(timing.suspicion(), node);
+    }
+
+    private boolean mostlyWaitsOver(Duration time, NodeStatus node) {
+        long limit = time.toMillis();
         return answersOf(node).low() > limit || inMostLogs(node, wait -> wait.lowMillis() > limit);
     }
 
@@ -168,7 +197,7 @@ final class Outliers {
         boolean answersLate =
                 !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmlessAnswer(), usualAnswer.high());
         boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
-        return !opt("N") && (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
+        return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */

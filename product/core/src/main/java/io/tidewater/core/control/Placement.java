@@ -283,7 +283,7 @@ public final class Placement {
             if (stops || movesLeft > 0 || emptied.contains(holder.node().address())) {
                 emptied.add(holder.node().address());
                 Seat lowest =
-                        Collections.min(takers, Comparator.<Seat,Boolean>comparing(seat -> Outliers.opt("S") && !stops && seat.busy).thenComparingDouble(seat -> seat.levelWith(holder.shard(), 1)));
+                        Collections.min(takers, Comparator.comparingDouble(seat -> seat.levelWith(holder.shard(), 1)));
                 move(
                         holder.shard(),
                         null,

@@ -62,14 +62,14 @@ public final class Placer {
     private void noteBacklogs(Survey survey) {
         var outliers = new Outliers(survey, timing);
         long now = loop.nanoTime();
-        if (outliers.areMost(Outliers.opt("W")?outliers::isPressed:outliers::isBehind)) {
+        if (outliers.areMost(outliers::isBehind)) {
             long earned = Math.max(0, sparedUntilNanos - reviewedNanos) + 2 * (now - reviewedNanos);
             sparedUntilNanos = now + Math.min(earned, timing.catchingUp().toNanos());
             survey.live().forEach(node -> catchingUp.add(node.address()));
         } else if (now - sparedUntilNanos >= 0) {
             catchingUp.clear();
         } else {
-            survey.live().stream().filter(n->Outliers.opt("W")?!outliers.isPressed(n):outliers.keepsUp(n)).forEach(node -> catchingUp.remove(node.address()));
+            survey.live().stream().filter(outliers::keepsUp).forEach(node -> catchingUp.remove(node.address()));
         }
         reviewedNanos = now;
     }

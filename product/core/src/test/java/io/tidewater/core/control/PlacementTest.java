@@ -394,6 +394,32 @@ class PlacementTest {
         assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n0", "n1");
     }
 
+    @Test
+    void aClusterWithRoomEmptiesSeveralOutliersAtOnce() {
+        growTo(12);
+        answerIn(300, "n1", "n2", "n3");
+        write();
+
+        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1", "n2", "n3");
+    }
+
+    @Test
+    void aClusterWithoutRoomEmptiesOneOutlierAndThenOnlyNodesThatHardlyServe() {
+        growTo(12);
+        List.of("n8", "n9").forEach(node -> answers.put(node, new PeerWait(node, 5, 30)));
+        answerIn(300, "n1", "n2", "n3");
+        settle(false);
+        answers.remove("n1");
+        failedLately.add("n1");
+        settle(false);
+        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1");
+
+        answerIn(2_000, "n4");
+        writes.put("n5", List.of(new BucketWait(0, 4, 2_000, 2_400)));
+        write();
+        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1", "n4", "n5");
+    }
+
     private void answerIn(long millis, String... nodes) {
         List.of(nodes).forEach(node -> answers.put(node, new PeerWait(node, millis, millis)));
     }

@@ -1,0 +1,35 @@
+package io.tidewater.simulator.trouble;
+
+import static io.tidewater.simulator.trouble.Figures.Tables.OTHERS;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A cluster that is nearly full does not empty one node after another. {@code -Dseed} varies the run. */
+class CascadeTest {
+    private static final int NODES = 12;
+
+    /** Long enough for a node that is set aside to come back. */
+    private static final int END = Rig.START + 60;
+
+    @Test
+    void unevenNodesCarryADoubledLoadWithFewMoves() {
+        var rig =
+                new Rig(IntStream.range(0, NODES).mapToObj(CascadeTest::speedOf).toList(), Rig.SEED);
+
+        Figures figures = rig.runUntil(END, () -> rig.load.multiply(2, END));
+
+        System.out.println(rig.timesSetAside() + " set aside");
+        assertSoftly(limits -> {
+            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isLessThan(NODES / 3);
+            limits.assertThat(figures.events().takeovers()).as("takeovers").isLessThan(40);
+            limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.95);
+        });
+    }
+
+    /** From 0.3 to 0.5 of a core, in an order that keeps the slow ones from being neighbours. */
+    private static double speedOf(int node) {
+        return 0.3 + 0.2 * (5 * node % NODES) / (NODES - 1);
+    }
+}
