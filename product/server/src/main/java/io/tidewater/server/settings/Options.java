@@ -19,13 +19,13 @@ public final class Options {
             "store",
             Kind.URL,
             "",
-            "Where the cluster lives, as s3://BUCKET/PREFIX, or several with commas to stripe over. Required."
+            "Where the cluster lives, as s3://BUCKET/PREFIX, or several buckets with commas between. Required."
                     + " Nodes with the same store form one cluster.");
     public static final Setting<String> ENDPOINT = add(
             "endpoint",
             Kind.URL,
             "",
-            "The URL of a store other than AWS S3, addressed path-style; or one for each stripe."
+            "The URL of a store other than AWS S3, addressed path-style; or one for each bucket."
                     + " Unset, AWS_ENDPOINT_URL applies.");
 
     public static final Setting<HostAndPort> LISTEN = add(
@@ -64,7 +64,7 @@ public final class Options {
             "metadata-memory",
             Kind.SIZE,
             "",
-            "Cached Iceberg metadata. As much again holds new files for 5 s, for scans. Unset, a 32nd of the heap.");
+            "The cache of Iceberg metadata. A second cache of this size keeps new files for 5 s, for scans. Unset, a 32nd of the heap.");
     public static final Setting<Duration> HISTORY = add(
             "history",
             Kind.DURATION,
@@ -74,7 +74,7 @@ public final class Options {
             "request-memory",
             Kind.SIZE,
             "",
-            "Bytes of unanswered calls. A table gets half at most, and then waits. As much again backs the appends that clients send without asking. Unset, a 32nd of the heap.");
+            "Memory for unanswered calls, of which one table gets half at most. Small appends and relayed ones each have a further budget of this size. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,
