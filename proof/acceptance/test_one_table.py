@@ -73,15 +73,15 @@ def test_a_table_comes_back_whole_or_not_at_all_and_its_jobs_resume(frail: Frail
             assert (rows_of(client, name), client.list_streams(name)) == (rows, streams)
             assert frail.read_through_catalog(name).sort_by("id").to_pylist() == rows
             assert nightly in client.list_transactions(name)
+        assert b"nothing was changed" in frail.run(*RESTORE).stdout
 
         with client.stream(TABLE, "job-5") as stream, client.transaction(TABLE, "nightly") as out:
             assert (stream.cursor, out.cursor) == ("at-5", "monday")
             stream.append([{"id": 53}])
             out.commit("tuesday")
-        assert b"nothing was changed" in frail.run(*RESTORE).stdout
-        assert client.scan(TABLE).count() == 21
-        client.delete(TABLE, "id < 20")
-        assert b"has lost rows since" in frail.run(*RESTORE, expect=1).stderr
+        client.delete(TABLE, "id = 1")
+        assert b"has changed since" in frail.run(*RESTORE, expect=1).stderr
+        assert client.scan(TABLE).count() == 20
 
     frail.run("table", "create", "back.twin", "--like", TABLE, "--if-not-exists")
     assert frail.run("checkpoint", "--namespace", "back").stdout.count(b"readable until") == 2

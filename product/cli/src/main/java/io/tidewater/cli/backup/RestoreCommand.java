@@ -125,8 +125,7 @@ public final class RestoreCommand extends Action {
                 return report(
                         terminal,
                         result,
-                        "An earlier run restored " + target + " from this backup, so nothing was changed."
-                                + " To undo what has happened to it since, drop it first.");
+                        "An earlier run restored " + target + " from this backup, and it holds just those rows, so nothing was changed.");
             }
             if (staged.source().rules().retention() != null) {
                 terminal.note(

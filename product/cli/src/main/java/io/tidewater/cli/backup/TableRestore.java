@@ -1,5 +1,12 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.client.scan.Scan;
+import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.BatchDigest;
+import io.tidewater.api.rows.RowBatch;
+import java.util.stream.IntStream;
+import java.util.SplittableRandom;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.DefinitionChange;
@@ -56,10 +63,10 @@ record TableRestore(
                 .findFirst();
         if (backup != null && earlier.filter(run -> backup.equals(run.cursor())).isPresent()) {
             long restored = earlier.orElseThrow().rows();
-            if (session.await(tables.stats(target)).rows() < restored) {
+            if (!holdsJustTheRowsOf(source)) {
                 throw new TidewaterException(
                         ErrorCode.TABLE_EXISTS,
-                        "table \"" + target + "\" was restored from this backup, and has lost rows since."
+                        "table \"" + target + "\" was restored from this backup, and has changed since."
                                 + " Give another name with --as, or drop it first");
             }
             return new Staged(null, restored, model);
@@ -94,6 +101,27 @@ record TableRestore(
         }
         // A small commit goes through the log, and stock readers should have it too.
         session.await(session.checkpoints().checkpoint(target));
+    }
+
+    /** No count or position tells: a job may have written beside the restore, and as many rows may have been deleted. */
+    private boolean holdsJustTheRowsOf(OneTable source) {
+        var difference = new AtomicLong();
+        source.forEachBatch(batch -> difference.addAndGet(hashInAnyOrder(batch)));
+        try (Scan scan = session.scans().read(target, ScanRequest.all(), session::await)) {
+            if (!scan.schema().equals(source.image().definition().schema())) {
+                return false;
+            }
+            scan.forEach(batch -> difference.addAndGet(-hashInAnyOrder(batch)));
+        }
+        return difference.get() == 0;
+    }
+
+    private static long hashInAnyOrder(RowBatch rows) {
+        return IntStream.range(0, rows.rowCount())
+                .mapToLong(row -> BatchDigest.of(rows.schema(), BatchCodec.encode(rows.slice(row, row + 1))).all())
+                // A digest adds up its values' hashes, so unmixed it would miss two rows that have swapped a value.
+                .map(digest -> new SplittableRandom(digest).nextLong())
+                .sum();
     }
 
     private static boolean isShapedLike(TableDefinition table, TableDefinition model) {
