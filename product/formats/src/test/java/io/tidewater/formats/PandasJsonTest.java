@@ -1,5 +1,6 @@
 package io.tidewater.formats;
 
+import java.util.List;
 import static io.tidewater.formats.FileFormat.JSONL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,8 +32,11 @@ class PandasJsonTest {
         String text = frame.replace('\'', '"');
 
         assertThat(Inputs.infer(JSONL, text)).hasToString("n long, s string");
-        for (String columns : new String[] {"n long, s string", "n string, s string"}) {
-            assertThat(rows(text, columns)).isEqualTo("[{n=1, s=a\"b}, {n=null, s=é}]");
+        assertThat(rows(text, "n long, s string")).isEqualTo("[{n=1, s=a\"b}, {n=null, s=é}]");
+        if (text.matches("(?s)\\W*n\\W.*")) {
+            assertThatThrownBy(() -> rows(text, "n string, s string")).hasMessageContaining("may be one row");
+        } else {
+            assertThat(rows(text, "n string, s string")).isEqualTo("[{n=1, s=a\"b}, {n=null, s=é}]");
         }
     }
 
@@ -78,12 +82,16 @@ class PandasJsonTest {
                 .hasMessageContaining(cause);
     }
 
-    @Test
-    void aLineOfJsonLinesIsNeverStoredAsSeveralRows() throws IOException {
-        String row = "{\"s\":{\"0\":5,\"1\":6}}";
-
-        assertThatThrownBy(() -> rows(row + "\n", "s string")).hasMessageContaining("put a row inside [ ]");
-        assertThat(rows("[" + row + "]\n", "s string")).isEqualTo("[{s={\"0\":5,\"1\":6}}]");
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", "\n", "\r\n"})
+    void whatMayBeOneRowIsNeverStoredAsSeveral(String space) throws IOException {
+        String value = "{\"0\":5,\"1\":6}";
+        for (String row : List.of("{\"s\":" + value + "}" + space, "{" + space + "\"s\":" + value + "}" + space)) {
+            assertThatThrownBy(() -> rows(row, "s string")).hasMessageContaining("put a row inside [ ]");
+            assertThat(rows("[" + row + "]", "s string")).isEqualTo("[{s=" + value + "}]");
+        }
+        assertThatThrownBy(() -> rows("{\"s\":" + value + ",\"m\":" + value + "}" + space, "s string, m map<int, int>"))
+                .hasMessageContaining("put a row inside [ ]");
     }
 
     /** A file and a request's body give the same. */

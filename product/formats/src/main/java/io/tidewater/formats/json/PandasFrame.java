@@ -143,9 +143,10 @@ final class PandasFrame {
                     .within(takesNoObject.name());
         }
         boolean numbered = count > 0 && (counting || (integers && members.size() > 1));
-        if (takesNoObject == null && numbered && endsLine && whole.toString().indexOf('\n') < 0) {
+        // Inferring columns stores nothing, so there the way in which pandas ends a file may decide.
+        if (takesNoObject == null && numbered && (target != null || (endsLine && whole.toString().indexOf('\n') < 0))) {
             throw new BadRowException(
-                    "this line may be one row, or the columns of a whole frame: put a row inside [ ], or " + HINT);
+                    "this may be one row, or the columns of a whole frame: put a row inside [ ], or " + HINT);
         }
         if (takesNoObject != null || numbered) {
             return true;
