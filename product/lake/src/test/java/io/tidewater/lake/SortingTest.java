@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.filter.Filter;
@@ -48,6 +49,14 @@ class SortingTest {
                 .isEqualTo(LongStream.range(ROWS_A_COMMIT, nextId).toArray());
         assertThat(groupsFor("id >= 0")).isGreaterThan(10);
         assertThat(groupsFor("origin = 7")).isOne();
+    }
+
+    @Test
+    void aColumnMayBeNamedOnlyOnce() {
+        for (String again : List.of("id", "ID desc", "\"id\" asc")) {
+            assertThatThrownBy(() -> table.change(new DefinitionChange.SortBy(List.of("id", "origin", again))))
+                    .hasMessageContaining("twice");
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidewater.api.table;
 
+import java.util.LinkedHashMap;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Lexer;
@@ -31,7 +32,14 @@ public record Sorting(int id, List<Key> keys) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED, "a table may be sorted by at most " + MOST_KEYS + " columns");
         }
-        return terms.stream().map(term -> parse(term.strip(), schema)).toList();
+        var keys = new LinkedHashMap<Integer, Key>();
+        for (String term : terms) {
+            Key key = parse(term.strip(), schema);
+            if (keys.put(key.fieldId, key) != null) {
+                throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot sort by " + Lexer.show(term.strip()) + ": that column is named twice");
+            }
+        }
+        return List.copyOf(keys.values());
     }
 
     private static Key parse(String term, Schema schema) {
