@@ -117,9 +117,18 @@ public sealed interface Reply {
     @JsonTypeName("streams")
     record Streams(List<StreamState> streams) implements Reply {}
 
-    /** The batch is stored, by this call or an earlier copy. {@code nextOffset} is the offset that follows it. */
+    /**
+     * The batch is stored, by this call or an earlier copy. {@code nextOffset} is the offset that follows it.
+     *
+     * @param unverified true if the batch was taken for a repeat by its offsets alone, so that other rows may be stored in
+     *     its place, and otherwise absent
+     */
     @JsonTypeName("appended")
-    record Appended(long nextOffset) implements Reply {}
+    record Appended(long nextOffset, @Nullable Boolean unverified) implements Reply {
+        public Appended(long nextOffset) {
+            this(nextOffset, null);
+        }
+    }
 
     /**
      * A name and its holder.

@@ -239,13 +239,13 @@ final class StreamCalls {
         batches.submit(record, tablet, new Completion<>() {
             @Override
             public void succeed(Outcome outcome) {
-                if (outcome instanceof Outcome.Done) {
+                if (outcome instanceof Outcome.Done done) {
                     context.counters().increment(Counters.Count.APPENDS);
                     if (posted) {
                         keys.watch(tablet);
                     }
                     mergeTrigger.checkSize(tablet);
-                    reply.succeed(new Reply.Appended(record.offset() + record.rows()));
+                    reply.succeed(new Reply.Appended(record.offset() + record.rows(), done.unverified() ? true : null));
                 } else {
                     reply.succeed(Replies.of(outcome));
                 }

@@ -36,7 +36,7 @@ class LongLifeTest {
         story.restartOwner();
 
         assertThat(story.await(writer.append(5))).isEqualTo(10);
-        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5));
+        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5, true));
         assertThat(resendFirstBatchAs("stranger")).extracting("code").isEqualTo(ErrorCode.NO_SUCH_STREAM);
         assertThat(story.rows()).isEqualTo(11);
     }

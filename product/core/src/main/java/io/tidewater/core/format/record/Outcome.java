@@ -8,10 +8,14 @@ import io.tidewater.api.transaction.TransactionState;
 
 /** What applying a {@link LogRecord} came to. It is never stored or sent: the call that logged the record makes the reply. */
 public sealed interface Outcome {
-    Outcome DONE = new Done();
+    Outcome DONE = new Done(false);
 
-    /** The record has taken effect, now or as an earlier copy. */
-    record Done() implements Outcome {}
+    /**
+     * The record has taken effect, now or as an earlier copy.
+     *
+     * @param unverified whether it is a batch that only its offsets make a copy
+     */
+    record Done(boolean unverified) implements Outcome {}
 
     record Opened(StreamState stream) implements Outcome {}
 

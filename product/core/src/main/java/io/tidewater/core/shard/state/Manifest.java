@@ -372,12 +372,13 @@ public final class Manifest implements LogState {
             case Streams.Refused refused -> {
                 return refused.failure();
             }
-            case Streams.Duplicate _ -> {}
+            case Streams.Duplicate duplicate -> {
+return new Outcome.Done(duplicate.unverified());
+}
             case Streams.Fresh _ -> {
                 return store(append, bytes, tablet, addRows);
             }
         }
-        return Outcome.DONE;
     }
 
     private Outcome adopt(LogRecord.Adopted writers, Tablet tablet) {

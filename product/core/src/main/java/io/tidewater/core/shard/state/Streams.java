@@ -45,7 +45,7 @@ public final class Streams {
 
     record Fresh() implements Verdict {}
 
-    record Duplicate() implements Verdict {}
+    record Duplicate(boolean unverified) implements Verdict {}
 
     record Refused(Outcome.Refused failure) implements Verdict {}
 
@@ -269,7 +269,7 @@ public final class Streams {
         }
         var place = new Place(end, append.rows() == 0 ? append.sequence() : 0);
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
-            return new Duplicate();
+            return new Duplicate(false);
         }
         Optional<Outcome.Refused> outdated = schemas.obstacleTo(append.schemaId());
         if (outdated.isPresent() && append.rows() > 0) {
@@ -285,11 +285,16 @@ public final class Streams {
         return new Fresh();
     }
 
-    /** A batch that lies wholly below the next offset is a repeat, unless its rows are proven to be others. */
+    /** A batch that lies wholly below the next offset is a repeat, unless its rows are proven to be others. Only the last can be proven the same. */
     private static Verdict repeated(LogRecord.Append append, LiveStream stream, FormerSchemas schemas) {
         StreamEntry entry = stream.entry();
         if (!contradicts(append, entry, schemas)) {
-            return new Duplicate();
+            LastBatch last = entry.lastBatch();
+            return new Duplicate(last == null
+                    || append.digest() == null
+                    || append.schemaId() != last.schemaId()
+                    || append.rows() != last.rows()
+                    || append.offset() + append.rows() != entry.nextOffset());
         }
         return new Refused(refuse(
                 ErrorCode.OFFSET_OVERLAP,

@@ -51,7 +51,7 @@ class ManifestTest {
     @Test
     void aRepeatedBatchIsAcknowledgedAgainAndStoredOnce() {
         assertThat(log(append(1, 0, 10))).isEqualTo(Outcome.DONE);
-        assertThat(log(append(1, 0, 10))).isEqualTo(Outcome.DONE);
+        assertThat(log(append(1, 0, 10))).as("it has no digest").isEqualTo(new Outcome.Done(true));
         assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
     }
 
@@ -217,7 +217,7 @@ class ManifestTest {
         assertRefused(
                 new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "c".repeat(4000), 1, new byte[1], null),
                 ErrorCode.LIMIT_EXCEEDED);
-        assertThat(log(longCursor)).isEqualTo(Outcome.DONE);
+        assertThat(log(longCursor)).isEqualTo(new Outcome.Done(true));
         assertThat(log(new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "d".repeat(2001), 1, new byte[1], null)))
                 .isEqualTo(Outcome.DONE);
         assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0))).isInstanceOf(Outcome.Opened.class);
