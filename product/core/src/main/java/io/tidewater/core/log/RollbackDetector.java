@@ -1,5 +1,7 @@
 package io.tidewater.core.log;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -55,18 +57,24 @@ final class RollbackDetector {
     private Witness anchor;
 
     private long anchoredNanos;
+    private final long beganNanos;
+    private @Nullable Long firstStoredNanos;
 
     /** The state ends with the segment's link. What lies before that was checked before the link counted. */
     RollbackDetector(Environment env, LogState state) {
         this.env = env;
         this.shard = state.shard().name();
         this.anchor = new Witness(state.position(), state.position() - 1, checkOfLink(state));
-        this.anchoredNanos = env.loop().nanoTime();
+        this.beganNanos = env.loop().nanoTime();
+        this.anchoredNanos = beganNanos;
         recent.add(anchor);
     }
 
     /** Takes in the segment's next object. It is told from any other by its end, which has its checksum. */
     void stored(LogObject object, byte[] bytes) {
+        if (firstStoredNanos == null) {
+firstStoredNanos = env.loop().nanoTime();
+}
         int offset = bytes.length - Envelope.OVERHEAD_BYTES;
         byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
         recent.add(new Witness(
@@ -104,18 +112,16 @@ final class RollbackDetector {
 
     /**
      * A predecessor may have written the link, so it is known by what it says and not by its bytes. One in a bucket that the
-     * log has left is not read, since that bucket is slow. An accepted loss leaves a marker in every other.
+     * log has left may be slow to read. So it is read only if the segment has stood empty, as it does while its owner is paused,
+     * and has only a grace to answer in. An accepted loss leaves a marker in every other bucket.
      */
     private LongFunction<CompletableFuture<Void>> checkOfLink(LogState state) {
         LogPlace place = state.chain().placeOf(state.position());
         LogPlace next = state.chain().placeOf(state.position() + 1);
         LogFolder folder = state.folder();
-        if (!place.segment().folderOf(shard).equals(folder)) {
-            return end -> requireNoSuccessor(env.store(), folder, end);
-        }
         long epoch = state.epoch();
         LogRecord.Claim claim = state.claim();
-        return readBack(place, 0, LogObject.FENCE_BYTES, found -> {
+        LongFunction<CompletableFuture<Void>> check = readBack(place, 0, LogObject.FENCE_BYTES, found -> {
             try {
                 LogObject link = LogObject.decode(place.keyIn(shard), found);
                 return link.epoch() == epoch
@@ -125,6 +131,21 @@ final class RollbackDetector {
                 return false;
             }
         });
+        return place.segment().folderOf(shard).equals(folder)
+                ? check
+                : end -> hasStoodEmpty()
+                        ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), unlessSilent(check.apply(end)))
+                        : requireNoSuccessor(env.store(), folder, end);
+    }
+
+    private boolean hasStoodEmpty() {
+        return Objects.requireNonNullElseGet(firstStoredNanos, env.loop()::nanoTime) - beganNanos >= INTERVAL.toNanos();
+    }
+
+    private CompletableFuture<Void> unlessSilent(CompletableFuture<Void> check) {
+        return env.loop()
+                .cancelAfter(Replay.GRACE, check)
+                .exceptionallyCompose(failure -> TidewaterException.from(failure) instanceof Broken ? Futures.failed(failure) : Futures.done());
     }
 
     private LongFunction<CompletableFuture<Void>> readBack(

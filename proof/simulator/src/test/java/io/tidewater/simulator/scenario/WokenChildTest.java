@@ -1,5 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.simulator.world.StoreRequest;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.format.record.LogRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -118,6 +121,32 @@ class WokenChildTest {
         landOwnersLastUploads();
 
         assertTakesNoRowOnWaking(Fate.FAILS);
+    }
+
+    @Test
+    void norDoesOneWhoseOwnerWasPausedBetweenAMoveAndItsNextWrite() {
+        serveChild();
+        var writer = story.await(story.client.open(TABLE, "mover"));
+        story.pass(30);
+        int left = story.cluster.store().bucketOf(Keys.logOf(CHILD));
+        var slow = story.cluster.store().delay(request -> story.cluster.store().bucketOf(request.key()) == left, Duration.ofSeconds(2));
+        story.hold(request -> request.puts() && (request.key().endsWith(".pack") || request.key().contains("/snapshots/")));
+        var first = story.hold(request -> request.verb() == StoreRequest.Verb.PUT_IF_ABSENT && request.key().contains(CHILD + "/in-"));
+        for (int i = 0; i < 100 && first.hits() == 0; i++) {
+            writer.append(1);
+            story.world.runUntil(() -> first.hits() > 0, Duration.ofMillis(300));
+        }
+        assertThat(first.hits()).isPositive();
+        long acknowledged = node.count(Counters.Count.APPENDS);
+        pauseAndRestore();
+        story.pass(10);
+        slow.lift();
+        first.lift();
+
+        node.wake();
+        story.pass(1);
+
+        assertThat(node.count(Counters.Count.APPENDS)).isEqualTo(acknowledged);
     }
 
     private Manifest child() {
