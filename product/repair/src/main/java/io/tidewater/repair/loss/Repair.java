@@ -109,7 +109,7 @@ public final class Repair {
         List<DamagedLog> shards = remains.unsplit();
         List<Loss> losses = lossesIn(shards);
         List<DamagedLog> cut = shards.stream().filter(DamagedLog::isShort).toList();
-        var review = new TrashReview(store, shards);
+        var review = new TrashReview(store, shards, nowMillis);
         review.requireSparable(review.unsafe(cut));
         Set<TableName> tables = tablesIn(cut.stream());
         Set<TableName> stopped = tabletsIn(shards.stream())
@@ -233,7 +233,7 @@ public final class Repair {
     private void carryOn(DamageScan remains, Plan plan) {
         List<DamagedLog> shards = remains.unsplit();
         requireNoMoreThan(plan, shards);
-        var review = new TrashReview(store, shards);
+        var review = new TrashReview(store, shards, nowMillis);
         Reconciler mending = mend(shards);
         // The shards that lost go last, so that a later run still finds the reason to mend the others.
         List<Snapshot> states = shards.stream()

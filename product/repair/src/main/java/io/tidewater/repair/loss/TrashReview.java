@@ -1,5 +1,7 @@
 package io.tidewater.repair.loss;
 
+import io.tidewater.core.format.Levels;
+import java.nio.ByteBuffer;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.error.ErrorCode;
@@ -33,7 +35,7 @@ public final class TrashReview {
         private DeletionUnderWay(String list) {
             super(
                     ErrorCode.CORRUPT,
-                    "a node has begun to delete the objects in " + list
+                    "a node may have begun to delete the objects in " + list
                             + ", which the shortened log may need again, and a"
                             + " deletion cannot be called back. Put the log's missing objects back, or copy what is left"
                             + " to a new cluster with `tidewater restore`");
@@ -44,11 +46,13 @@ public final class TrashReview {
     private record Doubted(String key, TrashKey filing, List<DamagedLog> relatives, boolean namesWhatIsInUse) {}
 
     private final ObjectStore store;
+    private final long nowMillis;
     private final Set<String> inUse = new HashSet<>();
 
     /** Notes what the shards use, so it comes before they are mended. */
-    TrashReview(ObjectStore store, List<DamagedLog> shards) {
+    TrashReview(ObjectStore store, List<DamagedLog> shards, long nowMillis) {
         this.store = store;
+        this.nowMillis = nowMillis;
         for (DamagedLog left : shards) {
             left.manifest().holdings().packs().forEach(pack -> inUse.add(pack.key()));
             left.manifest().tablets().stream()
@@ -61,7 +65,7 @@ public final class TrashReview {
     /** Fails if {@link #spare} would, as things stand. Changes nothing. */
     void requireSparable(List<String> unsafe) {
         unsafe.stream()
-                .filter(list -> await(TrashFate.find(store, list)).equals(Optional.of(TrashFate.EMPTIED)))
+                .filter(list -> mayBeEmptiedUnseen(list) || await(TrashFate.find(store, list)).equals(Optional.of(TrashFate.EMPTIED)))
                 .forEach(this::requireGone);
     }
 
@@ -70,8 +74,17 @@ public final class TrashReview {
         unsafe.stream()
                 .map(key -> TrashKey.permittedBy(key).orElse(key))
                 .distinct()
-                .filter(list -> !await(TrashFate.SPARED.settle(store, list)))
+                .filter(list -> mayBeEmptiedUnseen(list) || !await(TrashFate.SPARED.settle(store, list)))
                 .forEach(this::requireGone);
+    }
+
+    /** A node of format 1 or 2 stores no fate, and may have been paused amid any of its lists that is due. */
+    private boolean mayBeEmptiedUnseen(String key) {
+        return Keys.numberIn(key) <= nowMillis
+                && TrashKey.permittedBy(key).isEmpty()
+                && await(store.find(key))
+                        .filter(bytes -> !Envelope.isDamaged(bytes) && Envelope.versionAt(ByteBuffer.wrap(bytes)) < Levels.LOWEST)
+                        .isPresent();
     }
 
     /** A list goes only after all that it names, so the objects that it took are simply missing. */

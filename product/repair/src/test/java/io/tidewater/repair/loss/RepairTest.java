@@ -1,5 +1,6 @@
 package io.tidewater.repair.loss;
 
+import java.time.Duration;
 import static io.tidewater.api.time.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -389,6 +390,24 @@ class RepairTest {
         assertThatThrownBy(() -> accept(store)).hasMessageContainingAll(list, "tidewater restore");
 
         assertThat(bucket.objects()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soIsAnEarlierFormatsListThatIsDueSinceItsEmptierLeavesNoSign(int format) {
+        byte[] contents = Envelope.TRASH.write(new TrashList(List.of("metadata")), format);
+        String due = Keys.trash(home.shard(), NOW, 1, 1);
+        String notDue = Keys.trash(home.shard(), NOW + Duration.ofHours(1).toMillis(), 1, 2);
+        List.of(due, notDue).forEach(key -> bucket.put(key, contents));
+        loseTheHomesEnd();
+        var before = new TreeMap<>(bucket.objects());
+
+        assertThatThrownBy(() -> accept(store)).hasMessageContainingAll(due, "tidewater restore");
+        assertThat(bucket.objects()).isEqualTo(before);
+
+        bucket.delete(List.of(due));
+        accept(store);
+        assertThat(bucket.objects()).containsKey("metadata").doesNotContainKey(notDue);
     }
 
     @Test
