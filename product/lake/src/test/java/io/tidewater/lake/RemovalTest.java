@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.api.table.DefinitionChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,7 +130,7 @@ class RemovalTest {
         List<DataFile> files = rows == 0 ? List.of() : table.encode(rows(rows));
         table.change(new TableChange.Commit(
                 rows == 0 ? List.of() : List.of(() -> Futures.completed(files)),
-                new TableChange.Replacement(where, removal)));
+                new TableChange.Replacement(where, 0, removal)));
     }
 
     private Condition draw(Random random) {
@@ -281,15 +282,24 @@ class RemovalTest {
         var replacements = Replacements.in(Map.of());
         for (int sequence = 1; sequence <= 100; sequence++) {
             replacements = Replacements.in(
-                    replacements.with(sequence, "id = " + sequence).listedIn(Map.of()));
+                    replacements.with(sequence, "id = " + sequence, 0).listedIn(Map.of()));
         }
         Replacements all = replacements;
 
-        assertThatThrownBy(() -> all.requireNoneAfter(1, table.definition.name()))
+        assertThatThrownBy(() -> all.requireNoneAfter(1, table.definition))
                 .hasMessageContainingAll("`id = 100`", "no longer kept");
-        assertThatThrownBy(() -> all.requireNoneAfter(98, table.definition.name()))
+        assertThatThrownBy(() -> all.requireNoneAfter(98, table.definition))
                 .hasMessageContaining("where `id = 99`, and where `id = 100`. ");
-        all.requireNoneAfter(100, table.definition.name());
+        all.requireNoneAfter(100, table.definition);
+    }
+
+    @Test
+    void aFilterThatWasCutShortFollowsARenameToo() {
+        var replacements = Replacements.in(Map.of()).with(2, "id in (" + "1, ".repeat(1_000) + "2)", 0);
+        table.change(new DefinitionChange.RenameColumn("id", "the key"));
+
+        assertThatThrownBy(() -> replacements.requireNoneAfter(1, table.definition))
+                .hasMessageContainingAll("`\"the key\" in (1, 1", "...`");
     }
 
     private void commitEachMinute(int commits) {

@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.tidewater.api.schema.Type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +106,33 @@ class DeletesTest {
         assertThat(tidewater.count(after, since.withIncludeReplacements(true))).isEqualTo(11);
         assertThat(tidewater.count(after, since.withSince(after.position()))).isZero();
         assertThat(tidewater.count(after, since.withSince("start"))).isEqualTo(16);
+    }
+
+    @Test
+    void aFollowerIsToldTheFiltersByTheNamesThatItsReceiptHas() {
+        String table = "gone.swapped";
+        node.post("/v1/tables", Http.quoted("{'table': 'gone.swapped', 'columns': 'a string, b string, c long'}")).ok();
+        try (var writer = tidewater.stream(table, "site")) {
+            writer.append(List.of(Map.of("a", "b")));
+        }
+        ScanRequest since = ScanRequest.all().withSince(tidewater.checkpoint(table).position());
+        Runnable replace = () -> {
+            try (var out = tidewater.transaction(table, "job")) {
+                out.commit(null, List.of(), "a = 'b' or C = 1");
+            }
+        };
+        replace.run();
+        Receipt before = tidewater.checkpoint(table);
+
+        tidewater.renameColumn(table, "a", "not");
+        tidewater.renameColumn(table, "b", "a");
+        tidewater.dropColumn(table, "c");
+        tidewater.addColumn(table, "c", Type.LONG);
+        replace.run();
+
+        assertThatThrownBy(() -> tidewater.count(tidewater.checkpoint(table), since))
+                .hasMessageContaining("where `\"not\" = 'b' or \"c (since dropped)\" = 1`, and where `a = 'b' or C = 1`.");
+        assertThatThrownBy(() -> tidewater.count(before, since)).hasMessageContaining("where `a = 'b' or C = 1`.");
     }
 
     @Test

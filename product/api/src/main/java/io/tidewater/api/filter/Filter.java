@@ -21,6 +21,14 @@ public sealed interface Filter {
         return FilterParser.parse(text, schema);
     }
 
+    /**
+     * A filter's text, or the start of one, with the names that its columns have now. A column that has been dropped is
+     * marked, so that a new one of its name is not taken for it.
+     */
+    static String renamed(String text, Schema then, Schema now) {
+        return FilterParser.renamed(text, then, now);
+    }
+
     /** The rows that pass. The batch must hold the filter's {@link #fields}, which are found by id. */
     default RowBatch apply(RowBatch batch) {
         int[] rows = matchingRows(batch);

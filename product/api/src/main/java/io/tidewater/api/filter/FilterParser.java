@@ -1,5 +1,6 @@
 package io.tidewater.api.filter;
 
+import java.util.Collections;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -28,6 +29,11 @@ final class FilterParser {
     private final Lexer lexer;
     private final Schema schema;
 
+    private final List<Mention> mentions = new ArrayList<>();
+
+    /** Where the text names a column. */
+    private record Mention(int start, int end, Field field) {}
+
     private FilterParser(Lexer lexer, Schema schema) {
         this.lexer = lexer;
         this.schema = schema;
@@ -42,6 +48,28 @@ final class FilterParser {
         Filter filter = new FilterParser(lexer, schema).or(0);
         lexer.expectEnd("AND or OR");
         return filter;
+    }
+
+    static String renamed(String text, Schema then, Schema now) {
+        var parser = new FilterParser(new Lexer("filter", text), then);
+        try {
+            parser.or(0);
+        } catch (TidewaterException cutShort) {
+            // The text was cut short, and every name before the cut has been seen.
+        }
+        var renamed = new StringBuilder(text);
+        Collections.reverse(parser.mentions);
+        for (Mention mention : parser.mentions) {
+            String old = mention.field.name();
+            String name = now.findField(mention.field.id()).map(Field::name).orElse(old + " (since dropped)");
+            if (!name.equals(old)) {
+                renamed.replace(
+                        mention.start,
+                        mention.start + text.substring(mention.start, mention.end).stripTrailing().length(),
+                        name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name));
+            }
+        }
+        return renamed.toString();
     }
 
     private Filter or(int depth) {
@@ -80,7 +108,9 @@ final class FilterParser {
         int start = lexer.position();
         String name = lexer.name("a column name");
         try {
-            return schema.field(name);
+            Field field = schema.field(name);
+            mentions.add(new Mention(start, lexer.position(), field));
+            return field;
         } catch (TidewaterException e) {
             throw lexer.errorAt(start, String.valueOf(e.getMessage()));
         }

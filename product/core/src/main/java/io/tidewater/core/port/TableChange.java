@@ -53,8 +53,9 @@ public sealed interface TableChange {
      * The rows that a commit takes the place of. Whatever files are still to be split in its turn hold up the table's other changes.
      *
      * @param where the filter as it was written, which followers are told
+     * @param schemaId the schema whose names it uses
      */
-    record Replacement(String where, Removal removal) {}
+    record Replacement(String where, int schemaId, Removal removal) {}
 
     /**
      * Gives the table its next schema, its next rules or both, and changes no row. Widening a column takes as long as listing

@@ -18,7 +18,7 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.table.Maintainer;
-import io.tidewater.core.table.PublishWaiters;
+import io.tidewater.core.table.OwnCheckpoints;
 import io.tidewater.core.table.Publisher;
 import io.tidewater.core.table.RemovalJob;
 import java.util.List;
@@ -39,13 +39,13 @@ final class Replacer {
 
     private final ShardContext context;
     private final Publisher publisher;
-    private final PublishWaiters waiters;
+    private final OwnCheckpoints checkpoints;
     private final Maintainer maintainer;
 
-    Replacer(ShardContext context, Publisher publisher, PublishWaiters waiters, Maintainer maintainer) {
+    Replacer(ShardContext context, Publisher publisher, OwnCheckpoints checkpoints, Maintainer maintainer) {
         this.context = context;
         this.publisher = publisher;
-        this.waiters = waiters;
+        this.checkpoints = checkpoints;
         this.maintainer = maintainer;
     }
 
@@ -64,15 +64,16 @@ final class Replacer {
         return Futures.done()
                 .thenRun(() -> requireRight(home, call))
                 .thenCompose(_ -> context.resume(Futures.supplyAsync(
-                        () -> Filter.parse(where, namesOf(call, table)),
+                        () -> Filter.parse(where, table.schemas().get(namesOf(call, table))),
                         context.env().background())))
                 .thenCompose(filter -> {
-                    var replacement = new TableChange.Replacement(where, Removal.of(filter));
+                    var replacement = new TableChange.Replacement(where, namesOf(call, table), Removal.of(filter));
                     Supplier<CompletableFuture<Void>> swap = () -> Futures.done()
                             .thenRun(() -> requireRight(home, call))
                             .thenCompose(_ -> publisher.publish(home, commit, replacement));
                     return requireInside(table, commit, filter)
-                            .thenCompose(_ -> Futures.allOf(publishOwn.get(), publishOtherTablets(home)))
+                            // Every row that was acknowledged before the commit is to be replaced.
+.thenCompose(_ -> Futures.allOf(publishOwn.get(), checkpoints.fromTablet(1, home)))
                             .thenCompose(_ ->
                                     maintainer.run(home, RemovalJob.before(swap, replacement.removal(), possible)));
                 })
@@ -80,12 +81,10 @@ final class Replacer {
     }
 
     /** A column that has since taken a name from the filter is not the one that the holder means. */
-    private static Schema namesOf(Call.CommitParts call, TableDefinition table) {
+    private static int namesOf(Call.CommitParts call, TableDefinition table) {
         return call.schemaId() == null
-                ? table.schema()
-                : table.schemas()
-                        .get(table.history()
-                                .lastWithNamesOf(table.upTo(call.schemaId()).schemaId()));
+                ? table.schemaId()
+                : table.history().lastWithNamesOf(table.upTo(call.schemaId()).schemaId());
     }
 
     private static void requireRight(Tablet home, Call.CommitParts call) {
@@ -123,20 +122,5 @@ final class Replacer {
                                 + " rows do not pass the filter that it replaces by, so nothing was committed");
             }
         });
-    }
-
-    /** A checkpoint of them, since every row that was acknowledged before the commit is to be replaced. */
-    private CompletableFuture<Void> publishOtherTablets(Tablet home) {
-        TableDefinition table = home.definition();
-        return Futures.all(IntStream.range(1, table.tablets())
-                        .mapToObj(index -> context.call(new Call.Seal(table.name(), table.id(), index, true)))
-                        .toList())
-                .thenCompose(replies -> {
-                    List<Long> through = home.numbering()
-                            .stored(Stream.concat(
-                                            Stream.of(0L), replies.stream().map(Reply.Sealed::generation))
-                                    .toList());
-                    return waiters.until(home, () -> Receipt.reaches(home.home().published(), through));
-                });
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.table.OwnCheckpoints;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -99,7 +100,8 @@ public final class Shard {
         wholeSeals = new WholeSeals(context, publisher);
         merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
         var maintainer = new Maintainer(context, leases.workers(), publisher);
-        new Expirer(context, maintainer).start();
+        var ownCheckpoints = new OwnCheckpoints(context, waiters);
+        new Expirer(context, maintainer, ownCheckpoints).start();
         mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher);
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
@@ -127,7 +129,7 @@ public final class Shard {
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
-                context, lookup, merger, publisher, waiters, new Replacer(context, publisher, waiters, maintainer));
+                context, lookup, merger, publisher, waiters, new Replacer(context, publisher, ownCheckpoints, maintainer));
         deletes = new DeleteCalls(context, lookup, merger, publisher, waiters, maintainer);
         streams = new StreamCalls(
                 context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);

@@ -46,17 +46,20 @@ public final class Expirer {
 
     private final ShardContext context;
     private final Maintainer maintainer;
+    private final OwnCheckpoints checkpoints;
     private final Agenda agenda;
     private final Map<Tablet, Plan> plans = new HashMap<>();
     private final Set<Tablet> running = new HashSet<>();
+    private final Map<Tablet, CompletableFuture<Void>> merging = new HashMap<>();
     private final Map<Tablet, Stalls.Work> stalls = new LinkedHashMap<>();
     private boolean lacksTime;
 
     private record Plan(Retention retention, long dueNanos) {}
 
-    public Expirer(ShardContext context, Maintainer maintainer) {
+    public Expirer(ShardContext context, Maintainer maintainer, OwnCheckpoints checkpoints) {
         this.context = context;
         this.maintainer = maintainer;
+        this.checkpoints = checkpoints;
         this.agenda = context.newAgenda();
     }
 
@@ -92,18 +95,28 @@ public final class Expirer {
         Retention retention = retentionOf(tablet);
         if (retention == null) {
             plans.remove(tablet);
+            merging.remove(tablet);
             endStall(tablet);
             return Agenda.WHEN_CHANGED;
         }
         Plan plan = plans.get(tablet);
-        if (plan == null || !plan.retention.equals(retention) || loop().nanoTime() - plan.dueNanos >= 0) {
+        CompletableFuture<Void> merge = merging.get(tablet);
+        boolean merged = merge != null && merge.isDone();
+        if (plan == null || !plan.retention.equals(retention) || merged || loop().nanoTime() - plan.dueNanos >= 0) {
             if (running.contains(tablet) || !expire(tablet, retention, nowMillis)) {
                 return Agenda.NEXT_ROUND;
+            }
+            if (merged) {
+                merging.remove(tablet);
+            }
+            // Whoever sets a retention is told that the expired rows go now, and the unmerged ones are among them.
+            if ((plan == null || !plan.retention.equals(retention)) && tablet.definition().rules().revision() > 0) {
+                merging.put(tablet, checkpoints.fromTablet(0, tablet));
             }
             plan = new Plan(retention, loop().nanoTime() + intervalOf(retention).toNanos());
             plans.put(tablet, plan);
         }
-        return running.contains(tablet)
+        return running.contains(tablet) || merging.containsKey(tablet)
                 ? Agenda.NEXT_ROUND
                 : nowMillis + TimeUnit.NANOSECONDS.toMillis(plan.dueNanos - loop().nanoTime());
     }

@@ -179,7 +179,7 @@ public final class Committer {
                         TableChange.Replacement replaces = staged.replaces();
                         if (replaces != null) {
                             commit.changeProperties(old -> Replacements.in(old)
-                                    .with(sequence, replaces.where())
+                                    .with(sequence, replaces.where(), replaces.schemaId())
                                     .listedIn(old));
                             if (commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE) {
                                 return commit.finish(true);

@@ -1,10 +1,11 @@
 package io.tidewater.lake.history;
 
+import io.tidewater.api.filter.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.iceberg.Metadata;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,8 +24,8 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
     private static final int MOST_CHARACTERS = 2_000;
     private static final int MOST_ENTRIES = 32;
 
-    /** One replacement, and the stamp of the rows that it added. */
-    public record Entry(long sequence, String where) {}
+    /** One replacement, and the stamp of the rows that it added. The filter has the names of that schema. */
+    public record Entry(long sequence, String where, int schemaId) {}
 
     public static Replacements in(Map<String, String> properties) {
         String listed = properties.get(PROPERTY);
@@ -33,13 +34,13 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
                 : Metadata.parse(PROPERTY, listed.getBytes(UTF_8), Replacements.class);
     }
 
-    public Replacements with(long sequence, String where) {
+    public Replacements with(long sequence, String where, int schemaId) {
         String kept = where.codePointCount(0, where.length()) <= MOST_CHARACTERS
                 ? where
                 : where.substring(0, where.offsetByCodePoints(0, MOST_CHARACTERS)) + "...";
         var entries = new ArrayList<>(newest);
-        entries.removeIf(entry -> entry.where.equals(kept));
-        entries.add(new Entry(sequence, kept));
+        entries.removeIf(entry -> entry.where.equals(kept) && entry.schemaId == schemaId);
+        entries.add(new Entry(sequence, kept, schemaId));
         long forgotten = forgottenThrough;
         while (entries.size() > MOST_ENTRIES
                 || (entries.size() > 1
@@ -60,15 +61,16 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
     }
 
     /** A follower at this sequence number may hold rows that a later commit has replaced, and would take their successors for more. */
-    public void requireNoneAfter(long since, TableName table) {
+    public void requireNoneAfter(long since, TableDefinition table) {
         List<String> filters = newest.stream()
                 .filter(entry -> entry.sequence > since)
-                .map(entry -> "`" + entry.where + "`")
+                .map(entry -> "`" + Filter.renamed(entry.where, table.schemas().get(entry.schemaId), table.schema()) + "`")
+.distinct()
                 .toList();
         if (!filters.isEmpty()) {
             throw new TidewaterException(
                     ErrorCode.ROWS_REPLACED,
-                    "since that position, commits have replaced the rows of " + table + " where "
+                    "since that position, commits have replaced the rows of " + table.name() + " where "
                             + String.join(", and where ", filters)
                             + (forgottenThrough > since ? ", and others whose filters are no longer kept" : "")
                             + ". Discard what you have of those rows, and read again with include_replacements");

@@ -57,7 +57,7 @@ public final class PinnedVersions {
         public long sequenceOf(ScanRequest request) {
             long since = request.since() == null ? 0 : current.sequenceOf(definition, request.since(), position);
             if (since > 0 && !request.includeReplacements()) {
-                Replacements.in(properties).requireNoneAfter(since, definition.name());
+                Replacements.in(properties).requireNoneAfter(since, definition);
             }
             return since;
         }

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.api.cluster.HashSpace;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.DefinitionChange;
@@ -94,6 +96,23 @@ class RetentionTest {
         story.await(tables.change(EVENTS, new DefinitionChange.RenameColumn("at", "seen")));
         pieces.lift();
         story.await(ahead);
+        // Looks are 30 s apart.
+        story.pass(10);
+
+        assertThat(rows()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aNewRetentionTakesUnmergedRowsWithoutWaitingForTheNextLook(int tablets) {
+        story.await(tables.create(EVENTS, Rows.TIMED_SCHEMA, tablets, List.of()));
+        var _ = story.cluster.auditors().ledger().removals().ask(EVENTS, id -> secondsAfter(id) >= keepSeconds, null);
+        story.pass(550);
+        String stream = IntStream.range(0, 99).mapToObj(n -> "s" + n)
+                .filter(name -> HashSpace.tabletOf(name, tablets) == tablets - 1).findFirst().orElseThrow();
+        story.await(story.await(story.client.open(EVENTS, stream)).append(ROWS));
+
+        keep(480);
         // Looks are 30 s apart.
         story.pass(10);
 
