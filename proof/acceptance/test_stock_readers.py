@@ -496,6 +496,18 @@ def test_pyiceberg_filters_straight_after_a_column_is_added(tw: Client) -> None:
     assert read_with_pyiceberg.pinned(tw.checkpoint(table)).scan("status != 'ok'").to_arrow().num_rows == 0
 
 
+def test_pyiceberg_filters_straight_after_each_column_that_a_writer_brings(tw: Client) -> None:
+    table = create(tw, pa.schema({"id": pa.int64()}))
+    tw.gain_columns(table, True)
+    store(tw, table, [{"id": 1}])
+
+    for column in ("first", "second"):
+        with tw.stream(table, column) as stream:
+            stream.append([{"id": 2, column: "bad"}])
+
+        assert read_with_pyiceberg.pinned(tw.checkpoint(table)).scan(f"{column} != 'ok'").to_arrow().num_rows == 1
+
+
 def test_filters_on_a_struct_that_has_gained_hundreds_of_fields(tw: Client, spark: SparkSession) -> None:
     table = create(tw, pa.schema({"s": pa.struct({"a": pa.int64()})}))
     store(tw, table, [{"s": {"a": 1}}, {"s": None}, {"s": {"a": None}}])

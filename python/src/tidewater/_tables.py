@@ -64,7 +64,7 @@ class Table:
             len(schemas) - 1,
             table["tablets"],
             table["partition_by"],
-            gains_columns=rules.get("gaining", {}).get("on", False),
+            gains_columns=rules.get("gains_columns", False),
             retention=Retention.of_table(table),
             sort_by=[_text_of(key, schemas) for key in rules.get("sorting", {}).get("keys", [])],
         )

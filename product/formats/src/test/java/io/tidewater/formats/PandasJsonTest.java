@@ -1,6 +1,5 @@
 package io.tidewater.formats;
 
-import java.util.List;
 import static io.tidewater.formats.FileFormat.JSONL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

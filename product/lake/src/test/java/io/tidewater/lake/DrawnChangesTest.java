@@ -12,7 +12,6 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Position;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Removal;
@@ -108,21 +107,16 @@ class DrawnChangesTest {
     }
 
     @Test
-    void aHundredColumnsThatAreGainedInADayRewriteOldRowsFourTimes() {
+    void aHundredColumnsThatAreGainedBetweenTwoRoundsRewriteOldRowsOnce() {
         table.append(Rows.edges(table.schema(), 50, new Random(1)));
         table.change(new DefinitionChange.GainColumns(true));
 
         for (int column = 0; column < 100; column++) {
-            TableDefinition next = table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT));
-            table.redefine(next.revised(
-                    next.rules().withGaining(next.rules().gaining().after(next.schemaId(), table.nowMillis))));
-            table.maintain();
-            table.advance(Duration.ofMinutes(14));
+            table.redefine(table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT)));
         }
-
-        assertThat(table.rewrittenRows).isEqualTo(4 * 50);
-        table.change(new DefinitionChange.GainColumns(false));
         table.maintain();
+
+        assertThat(table.rewrittenRows).isEqualTo(50);
         assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
     }
 

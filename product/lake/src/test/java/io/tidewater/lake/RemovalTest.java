@@ -1,6 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.api.table.DefinitionChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake;

@@ -1,7 +1,7 @@
 package io.tidewater.lake;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Column;

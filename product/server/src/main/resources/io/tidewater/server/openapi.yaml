@@ -1080,6 +1080,7 @@ components:
       required: [result, next_offset]
       properties:
         result: {const: appended}
+        unverified: {type: boolean, description: 'Nothing was stored, since those offsets have rows, and the node cannot tell whether they are these.'}
         next_offset: {type: integer, format: int64}
     TransactionReply:
       type: object
@@ -1227,7 +1228,7 @@ components:
             writers_may_replace: {type: boolean}
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
             sorting: {type: object, description: 'Its keys are the sort order, each with a field_id and descending.'}
-            gaining: {type: object, properties: {'on': {type: boolean}}, description: Whether it gains the columns that writers bring.}
+            gains_columns: {type: boolean, description: Whether it gains the columns that writers bring.}
             retention: {type: object, required: [field_id, keep_millis], properties: {field_id: {type: integer}, keep_millis: {type: integer, format: int64}}}
     BaseTable:
       type: object

@@ -1,12 +1,12 @@
 package io.tidewater.server;
 
-import io.tidewater.api.schema.Type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.Deletion;
 import io.tidewater.client.Tidewater;
 import java.util.List;
@@ -111,11 +111,13 @@ class DeletesTest {
     @Test
     void aFollowerIsToldTheFiltersByTheNamesThatItsReceiptHas() {
         String table = "gone.swapped";
-        node.post("/v1/tables", Http.quoted("{'table': 'gone.swapped', 'columns': 'a string, b string, c long'}")).ok();
+        node.post("/v1/tables", Http.quoted("{'table': 'gone.swapped', 'columns': 'a string, b string, c long'}"))
+                .ok();
         try (var writer = tidewater.stream(table, "site")) {
             writer.append(List.of(Map.of("a", "b")));
         }
-        ScanRequest since = ScanRequest.all().withSince(tidewater.checkpoint(table).position());
+        ScanRequest since =
+                ScanRequest.all().withSince(tidewater.checkpoint(table).position());
         Runnable replace = () -> {
             try (var out = tidewater.transaction(table, "job")) {
                 out.commit(null, List.of(), "a = 'b' or C = 1");
@@ -131,7 +133,8 @@ class DeletesTest {
         replace.run();
 
         assertThatThrownBy(() -> tidewater.count(tidewater.checkpoint(table), since))
-                .hasMessageContaining("where `\"not\" = 'b' or \"c (since dropped)\" = 1`, and where `a = 'b' or C = 1`.");
+                .hasMessageContaining(
+                        "where `\"not\" = 'b' or \"c (since dropped)\" = 1`, and where `a = 'b' or C = 1`.");
         assertThatThrownBy(() -> tidewater.count(before, since)).hasMessageContaining("where `a = 'b' or C = 1`.");
     }
 

@@ -57,10 +57,21 @@ class RepeatsTest {
         assertThat(append(0, Http.rows(0, 2)).ok().has("unverified")).isFalse();
         append(2, Http.rows(2, 6)).ok();
 
-        assertThat(append(from, Http.rows(from + 100, to + 100)).ok().path("unverified").asBoolean()).isTrue();
-        assertThat(append(2, Http.rows(2, 3) + Http.rows(103, 104)).ok().path("unverified").asBoolean()).isTrue();
+        assertThat(append(from, Http.rows(from + 100, to + 100))
+                        .ok()
+                        .path("unverified")
+                        .asBoolean())
+                .isTrue();
+        assertThat(append(2, Http.rows(2, 3) + Http.rows(103, 104))
+                        .ok()
+                        .path("unverified")
+                        .asBoolean())
+                .isTrue();
         assertThat(append(2, Http.rows(2, 6)).ok().has("unverified")).isFalse();
-        assertThat(call("jsonl", Http.rows(100, 102).getBytes(UTF_8)).path("unverified").asBoolean()).isTrue();
+        assertThat(call("jsonl", Http.rows(100, 102).getBytes(UTF_8))
+                        .path("unverified")
+                        .asBoolean())
+                .isTrue();
         assertThat(http.count(table)).isEqualTo(6);
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.api.filter;
 
-import java.util.Collections;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -10,6 +9,7 @@ import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -65,7 +65,10 @@ final class FilterParser {
             if (!name.equals(old)) {
                 renamed.replace(
                         mention.start,
-                        mention.start + text.substring(mention.start, mention.end).stripTrailing().length(),
+                        mention.start
+                                + text.substring(mention.start, mention.end)
+                                        .stripTrailing()
+                                        .length(),
                         name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name));
             }
         }

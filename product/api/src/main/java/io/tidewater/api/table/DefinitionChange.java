@@ -68,8 +68,7 @@ public sealed interface DefinitionChange {
     record GainColumns(Boolean on) implements DefinitionChange {
         @Override
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
-            return table.revised(
-                    table.rules().withGaining(table.rules().gaining().turned(on)));
+            return table.revised(table.rules().withGainsColumns(on));
         }
     }
 

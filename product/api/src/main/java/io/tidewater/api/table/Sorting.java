@@ -1,10 +1,10 @@
 package io.tidewater.api.table;
 
-import java.util.LinkedHashMap;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,7 +36,9 @@ public record Sorting(int id, List<Key> keys) {
         for (String term : terms) {
             Key key = parse(term.strip(), schema);
             if (keys.put(key.fieldId, key) != null) {
-                throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot sort by " + Lexer.show(term.strip()) + ": that column is named twice");
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "cannot sort by " + Lexer.show(term.strip()) + ": that column is named twice");
             }
         }
         return List.copyOf(keys.values());

@@ -12,15 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param revision how often they have changed, so that a late copy of one change cannot undo the next
  * @param partitionings every one that the table has had, or none while its first holds as it was typed
  * @param writersMayReplace whether a commit may replace rows without the admin role
+ * @param gainsColumns whether the table gains the columns that writers bring
  */
 public record TableRules(
         int revision,
         List<Partitioning> partitionings,
         boolean writersMayReplace,
-        Gaining gaining,
+        boolean gainsColumns,
         @Nullable Retention retention,
         Sorting sorting) {
-    public static final TableRules NONE = new TableRules(0, List.of(), false, Gaining.NEVER, null, Sorting.NONE);
+    public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
@@ -32,7 +33,7 @@ public record TableRules(
                 0,
                 List.of(),
                 writersMayReplace,
-                Gaining.NEVER.turned(gaining.on()),
+                gainsColumns,
                 retention == null ? null : retention.checkedAgainst(schema),
                 sorting.forNewTable(schema));
     }
@@ -49,26 +50,26 @@ public record TableRules(
     }
 
     public TableRules withRetention(@Nullable Retention other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gaining, other, sorting);
+        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, other, sorting);
     }
 
     TableRules withRevision(int other) {
-        return new TableRules(other, partitionings, writersMayReplace, gaining, retention, sorting);
+        return new TableRules(other, partitionings, writersMayReplace, gainsColumns, retention, sorting);
     }
 
     TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others, writersMayReplace, gaining, retention, sorting);
+        return new TableRules(revision, others, writersMayReplace, gainsColumns, retention, sorting);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
-        return new TableRules(revision, partitionings, allowed, gaining, retention, sorting);
+        return new TableRules(revision, partitionings, allowed, gainsColumns, retention, sorting);
     }
 
-    public TableRules withGaining(Gaining other) {
+    TableRules withGainsColumns(boolean other) {
         return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting);
     }
 
     TableRules withSorting(Sorting other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gaining, retention, other);
+        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, other);
     }
 }

@@ -125,7 +125,8 @@ public final class RestoreCommand extends Action {
                 return report(
                         terminal,
                         result,
-                        "An earlier run restored " + target + " from this backup, and it holds just those rows, so nothing was changed.");
+                        "An earlier run restored " + target
+                                + " from this backup, and it holds just those rows, so nothing was changed.");
             }
             if (staged.source().rules().retention() != null) {
                 terminal.note(

@@ -1,14 +1,11 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.client.scan.Scan;
-import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.rows.RowBatch;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
@@ -18,6 +15,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.client.scan.Scan;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.TransactionWriter;
 import io.tidewater.core.format.record.SavedKey;
@@ -26,8 +24,10 @@ import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.restore.OneTable;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,8 @@ record TableRestore(
 
     private static long hashInAnyOrder(RowBatch rows) {
         return IntStream.range(0, rows.rowCount())
-                .mapToLong(row -> BatchDigest.of(rows.schema(), BatchCodec.encode(rows.slice(row, row + 1))).all())
+                .mapToLong(row -> BatchDigest.of(rows.schema(), BatchCodec.encode(rows.slice(row, row + 1)))
+                        .all())
                 // A digest adds up its values' hashes, so unmixed it would miss two rows that have swapped a value.
                 .map(digest -> new SplittableRandom(digest).nextLong())
                 .sum();

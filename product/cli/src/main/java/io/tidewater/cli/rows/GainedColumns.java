@@ -18,7 +18,7 @@ final class GainedColumns {
     static TableDefinition of(TableName name, List<Input> inputs, Session session, Notes notes) throws IOException {
         TableDefinition table =
                 session.await(name, session.tables().describe(name)).definition();
-        if (!table.rules().gaining().on()) {
+        if (!table.rules().gainsColumns()) {
             return table;
         }
         var found = new NewColumns(table.schema());

@@ -42,7 +42,7 @@ record Description(
                 table.tablets(),
                 table.partitionBy(),
                 table.rules().sorting().textIn(table.schema()),
-                table.rules().gaining().on(),
+                table.rules().gainsColumns(),
                 table.rules().retention() == null
                         ? null
                         : table.rules().retention().namedIn(table.schema()),

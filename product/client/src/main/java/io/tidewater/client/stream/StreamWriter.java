@@ -164,7 +164,7 @@ public final class StreamWriter {
         TableDefinition known = table;
         return append(rows, newCursor, known.schema(), columns -> {
             if (!known.history().with(columns).equals(known.schema())
-                    && known.rules().gaining().on()) {
+                    && known.rules().gainsColumns()) {
                 throw new TidewaterException(
                         ErrorCode.SCHEMA_CONFLICT,
                         "the rows have new columns (" + columns + "): call bringColumns first");

@@ -1,7 +1,5 @@
 package io.tidewater.core.log;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -17,10 +15,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices when the store has lost some of a segment's objects, as a bucket does that is wound back under running nodes.
@@ -73,8 +73,8 @@ final class RollbackDetector {
     /** Takes in the segment's next object. It is told from any other by its end, which has its checksum. */
     void stored(LogObject object, byte[] bytes) {
         if (firstStoredNanos == null) {
-firstStoredNanos = env.loop().nanoTime();
-}
+            firstStoredNanos = env.loop().nanoTime();
+        }
         int offset = bytes.length - Envelope.OVERHEAD_BYTES;
         byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
         recent.add(new Witness(
@@ -145,7 +145,8 @@ firstStoredNanos = env.loop().nanoTime();
     private CompletableFuture<Void> unlessSilent(CompletableFuture<Void> check) {
         return env.loop()
                 .cancelAfter(Replay.GRACE, check)
-                .exceptionallyCompose(failure -> TidewaterException.from(failure) instanceof Broken ? Futures.failed(failure) : Futures.done());
+                .exceptionallyCompose(failure ->
+                        TidewaterException.from(failure) instanceof Broken ? Futures.failed(failure) : Futures.done());
     }
 
     private LongFunction<CompletableFuture<Void>> readBack(

@@ -5,7 +5,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.table.Gaining;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -13,7 +12,6 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
 import io.tidewater.core.table.Publisher;
@@ -31,7 +29,6 @@ final class ColumnGainer {
     private static final Duration INTERVAL = Duration.ofSeconds(10);
 
     private static final int AT_ONCE = 10;
-    private static final Duration ROUND = Duration.ofMinutes(1);
 
     /** One table's. A new owner starts afresh, since the limits on schemas and columns are what bound the total. */
     private static final class Line {
@@ -50,7 +47,6 @@ final class ColumnGainer {
     private final Lookup lookup;
     private final Views views;
     private final Publisher publisher;
-    private final Agenda agenda;
     private final Map<Tablet, Line> lines = new LinkedHashMap<>();
 
     ColumnGainer(ShardContext context, Lookup lookup, Views views, Publisher publisher) {
@@ -58,8 +54,6 @@ final class ColumnGainer {
         this.lookup = lookup;
         this.views = views;
         this.publisher = publisher;
-        this.agenda = context.newAgenda();
-        context.chores().after(ROUND, this::round);
         context.log()
                 .onClose(() -> List.copyOf(lines.values())
                         .forEach(line -> end(line, context.log().moved())));
@@ -70,7 +64,7 @@ final class ColumnGainer {
             TableDefinition table = home.definition();
             TableDefinition known = table.upTo(call.schemaId());
             boolean lacksSome = !table.history().with(call.columns()).equals(table.schema());
-            if (!table.rules().gaining().on()) {
+            if (!table.rules().gainsColumns()) {
                 return Futures.completed(new Reply.Table(known, home.home().base(), views.receipt(home)));
             }
             table.history().movedName(call.schemaId()).ifPresent(name -> {
@@ -144,18 +138,10 @@ final class ColumnGainer {
             }
         }
         line.brought.clear();
-        if (next.equals(table.schema()) || !table.rules().gaining().on()) {
+        if (next.equals(table.schema()) || !table.rules().gainsColumns()) {
             return Futures.done();
         }
-        Gaining after = table.rules()
-                .gaining()
-                .after(table.schemaId() + 1, context.env().loop().wallMillis());
-        return publish(home, table.withSchema(next), after);
-    }
-
-    private CompletableFuture<Void> publish(Tablet home, TableDefinition next, Gaining gaining) {
-        var alter = new TableChange.Alter(
-                home.definition(), next.revised(next.rules().withGaining(gaining)));
+        var alter = new TableChange.Alter(table, table.withSchema(next));
         return publisher
                 .publish(home, alter, List.of())
                 // The parent version may be gone because the table or the shard is, which is no damage.
@@ -171,28 +157,5 @@ final class ColumnGainer {
         } else if (ended != null) {
             ended.complete(null);
         }
-    }
-
-    /** Ends the pauses that are over, so that older files get the columns which were gained during them. */
-    private void round() {
-        long now = context.env().loop().wallMillis();
-        lines.values()
-                .removeIf(line -> line.next == null
-                        && line.paidUntilNanos < context.env().loop().nanoTime());
-        agenda.round(now, tablet -> {
-            Gaining gaining = tablet.definition().rules().gaining();
-            long due = tablet.isHome() && !tablet.isDropped()
-                    ? gaining.dueMillis().orElse(Agenda.WHEN_CHANGED)
-                    : Agenda.WHEN_CHANGED;
-            if (due > now) {
-                return due;
-            }
-            publish(tablet, tablet.definition(), gaining.released(now)).exceptionally(failure -> {
-                context.failures().report("changing " + tablet.ref().table(), failure);
-                return null;
-            });
-            return Agenda.NEXT_ROUND;
-        });
-        context.chores().after(ROUND, this::round);
     }
 }

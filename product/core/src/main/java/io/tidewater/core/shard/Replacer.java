@@ -1,14 +1,11 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.StagedCommit;
@@ -27,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Commits a transaction's parts in place of the rows that pass a filter. The files are split beforehand, while appends go on, so that
@@ -73,7 +68,7 @@ final class Replacer {
                             .thenCompose(_ -> publisher.publish(home, commit, replacement));
                     return requireInside(table, commit, filter)
                             // Every row that was acknowledged before the commit is to be replaced.
-.thenCompose(_ -> Futures.allOf(publishOwn.get(), checkpoints.fromTablet(1, home)))
+                            .thenCompose(_ -> Futures.allOf(publishOwn.get(), checkpoints.fromTablet(1, home)))
                             .thenCompose(_ ->
                                     maintainer.run(home, RemovalJob.before(swap, replacement.removal(), possible)));
                 })

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.core.table.OwnCheckpoints;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -37,6 +36,7 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
 import io.tidewater.core.table.Expirer;
 import io.tidewater.core.table.Maintainer;
+import io.tidewater.core.table.OwnCheckpoints;
 import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
 import java.time.Duration;
@@ -129,7 +129,12 @@ public final class Shard {
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
-                context, lookup, merger, publisher, waiters, new Replacer(context, publisher, ownCheckpoints, maintainer));
+                context,
+                lookup,
+                merger,
+                publisher,
+                waiters,
+                new Replacer(context, publisher, ownCheckpoints, maintainer));
         deletes = new DeleteCalls(context, lookup, merger, publisher, waiters, maintainer);
         streams = new StreamCalls(
                 context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);

@@ -110,7 +110,8 @@ public final class Expirer {
                 merging.remove(tablet);
             }
             // Whoever sets a retention is told that the expired rows go now, and the unmerged ones are among them.
-            if ((plan == null || !plan.retention.equals(retention)) && tablet.definition().rules().revision() > 0) {
+            if ((plan == null || !plan.retention.equals(retention))
+                    && tablet.definition().rules().revision() > 0) {
                 merging.put(tablet, checkpoints.fromTablet(0, tablet));
             }
             plan = new Plan(retention, loop().nanoTime() + intervalOf(retention).toNanos());

@@ -32,7 +32,8 @@ public final class OwnCheckpoints {
                 .thenCompose(replies -> {
                     List<Long> through = home.numbering()
                             .stored(Stream.concat(
-                                            Collections.nCopies(first, 0L).stream(), replies.stream().map(Reply.Sealed::generation))
+                                            Collections.nCopies(first, 0L).stream(),
+                                            replies.stream().map(Reply.Sealed::generation))
                                     .toList());
                     return waiters.until(home, () -> Receipt.reaches(home.home().published(), through));
                 });

@@ -144,7 +144,9 @@ final class PandasFrame {
         }
         boolean numbered = count > 0 && (counting || (integers && members.size() > 1));
         // Inferring columns stores nothing, so there the way in which pandas ends a file may decide.
-        if (takesNoObject == null && numbered && (target != null || (endsLine && whole.toString().indexOf('\n') < 0))) {
+        if (takesNoObject == null
+                && numbered
+                && (target != null || (endsLine && whole.toString().indexOf('\n') < 0))) {
             throw new BadRowException(
                     "this may be one row, or the columns of a whole frame: put a row inside [ ], or " + HINT);
         }

@@ -3,7 +3,6 @@ package io.tidewater.lake.compat;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +20,13 @@ public record FieldChange(@Nullable Field from, @Nullable Field to, boolean repe
 
     /** The id of the last schema that made such a change, or 0 if none did. */
     public static int lastIn(TableDefinition table, Predicate<FieldChange> wanted) {
-        return lastIn(table, _ -> false, wanted);
-    }
-
-    static int lastIn(TableDefinition table, IntPredicate passedOver, Predicate<FieldChange> wanted) {
         int id = table.schemaId();
         while (id > 0
-                && (passedOver.test(id)
-                        || !isBetween(
-                                table.schemas().get(id - 1).fields(),
-                                table.schemas().get(id).fields(),
-                                false,
-                                wanted))) {
+                && !isBetween(
+                        table.schemas().get(id - 1).fields(),
+                        table.schemas().get(id).fields(),
+                        false,
+                        wanted)) {
             id--;
         }
         return id;

@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -85,20 +84,15 @@ public final class FileSchemas {
 
     /** Maintenance writes again each file whose schema id is below this: it is misread, or holds dropped values. */
     public static int oldestThatServes(TableDefinition table) {
-        return oldestThatServes(table, table.rules().gaining()::waitsWith);
-    }
-
-    private static int oldestThatServes(TableDefinition table, IntPredicate passedOver) {
         int changed = FieldChange.lastIn(
                 table,
-                passedOver,
                 change -> change.to() == null || isMisread(change, change.to().type()));
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }
 
     /** The id of the schema that a merge pads rows to if they were appended in {@code schemaId}. */
     public static int ofMerged(TableDefinition table, int schemaId) {
-        int needed = schemaId == table.schemaId() ? schemaId : oldestThatServes(table, _ -> false);
+        int needed = schemaId == table.schemaId() ? schemaId : oldestThatServes(table);
         return needed > schemaId
                         && widthOf(table.schemas().get(needed))
                                 <= 2 * widthOf(table.schemas().get(schemaId)) + MERGE_PADDING

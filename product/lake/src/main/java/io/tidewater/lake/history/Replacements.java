@@ -1,10 +1,10 @@
 package io.tidewater.lake.history;
 
-import io.tidewater.api.filter.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.Filter;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.iceberg.Metadata;
 import java.util.ArrayList;
@@ -64,8 +64,9 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
     public void requireNoneAfter(long since, TableDefinition table) {
         List<String> filters = newest.stream()
                 .filter(entry -> entry.sequence > since)
-                .map(entry -> "`" + Filter.renamed(entry.where, table.schemas().get(entry.schemaId), table.schema()) + "`")
-.distinct()
+                .map(entry ->
+                        "`" + Filter.renamed(entry.where, table.schemas().get(entry.schemaId), table.schema()) + "`")
+                .distinct()
                 .toList();
         if (!filters.isEmpty()) {
             throw new TidewaterException(

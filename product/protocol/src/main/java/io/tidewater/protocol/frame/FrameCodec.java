@@ -72,7 +72,9 @@ public final class FrameCodec {
     public void encode(Frame frame, Consumer<byte[]> out) {
         if (frame instanceof Frame.Append append) {
             encodeAppend(append, out);
-        } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Appended appended && appended.unverified() == null) {
+        } else if (frame instanceof Frame.Answer answer
+                && answer.reply() instanceof Reply.Appended appended
+                && appended.unverified() == null) {
             out.accept(start(APPENDED, answer.id(), Long.BYTES, 0)
                     .putLong(appended.nextOffset())
                     .array());

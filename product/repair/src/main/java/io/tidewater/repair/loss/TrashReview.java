@@ -1,13 +1,12 @@
 package io.tidewater.repair.loss;
 
-import io.tidewater.core.format.Levels;
-import java.nio.ByteBuffer;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
@@ -15,6 +14,7 @@ import io.tidewater.core.format.TrashList;
 import io.tidewater.core.shard.state.ReferencedObjects;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.ObjectStore;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -65,7 +65,8 @@ public final class TrashReview {
     /** Fails if {@link #spare} would, as things stand. Changes nothing. */
     void requireSparable(List<String> unsafe) {
         unsafe.stream()
-                .filter(list -> mayBeEmptiedUnseen(list) || await(TrashFate.find(store, list)).equals(Optional.of(TrashFate.EMPTIED)))
+                .filter(list -> mayBeEmptiedUnseen(list)
+                        || await(TrashFate.find(store, list)).equals(Optional.of(TrashFate.EMPTIED)))
                 .forEach(this::requireGone);
     }
 
@@ -83,7 +84,8 @@ public final class TrashReview {
         return Keys.numberIn(key) <= nowMillis
                 && TrashKey.permittedBy(key).isEmpty()
                 && await(store.find(key))
-                        .filter(bytes -> !Envelope.isDamaged(bytes) && Envelope.versionAt(ByteBuffer.wrap(bytes)) < Levels.LOWEST)
+                        .filter(bytes -> !Envelope.isDamaged(bytes)
+                                && Envelope.versionAt(ByteBuffer.wrap(bytes)) < Levels.LOWEST)
                         .isPresent();
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.repair.loss;
 
-import java.time.Duration;
 import static io.tidewater.api.time.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,6 +39,7 @@ import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

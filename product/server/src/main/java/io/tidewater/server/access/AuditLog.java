@@ -34,7 +34,7 @@ public final class AuditLog {
             F reply = send.get();
             var _ = reply.thenAccept(answer -> {
                 if (answer instanceof Reply.Table table
-                        && table.definition().rules().gaining().on()
+                        && table.definition().rules().gainsColumns()
                         && table.definition().schemaId() > bring.schemaId()) {
                     LOG.info(
                             "{} brought {} the columns {}",

@@ -34,11 +34,11 @@ record PostedBody(Exchange exchange, Caller caller, WholeInput input, DecodingMe
     @Override
     public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
         return encode(table.schema())
-                .exceptionallyCompose(failure -> has(failure, ErrorCode.BAD_ROWS)
-                                && table.rules().gaining().on()
-                        // The refusal has the poster look the table up again.
-                        ? bringColumns(table).thenCompose(_ -> Futures.failed(failure))
-                        : Futures.failed(failure));
+                .exceptionallyCompose(failure ->
+                        has(failure, ErrorCode.BAD_ROWS) && table.rules().gainsColumns()
+                                // The refusal has the poster look the table up again.
+                                ? bringColumns(table).thenCompose(_ -> Futures.failed(failure))
+                                : Futures.failed(failure));
     }
 
     /** Every row is checked first, so that a body which will be refused adds no column. */

@@ -13,7 +13,6 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -147,19 +146,6 @@ class ColumnChangesTest {
         assertThat(story.rows()).isEqualTo(3);
         assertThat(story.tablet(1).definition()).isEqualTo(story.tablet(0).definition());
         assertThat(story.tablet(1).definition().partitionBy()).containsExactly("bucket(4, w)");
-    }
-
-    @Test
-    void aPauseEndsByItself() {
-        change(new DefinitionChange.GainColumns(true));
-        List.of("x", "y").forEach(name -> story.await(bring(name)));
-        story.restartOwner();
-        story.pass(70);
-        assertThat(story.tablet(0).definition().rules().gaining().waitsWith(2)).isTrue();
-
-        story.cluster.machines().forEach(machine -> machine.setClockError(Duration.ofHours(1)));
-
-        story.until(() -> !story.tablet(0).definition().rules().gaining().waitsWith(2));
     }
 
     private CompletableFuture<Reply.Table> bring(String column) {

@@ -1,9 +1,8 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.api.cluster.HashSpace;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableName;
@@ -19,6 +18,7 @@ import io.tidewater.simulator.world.Rule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,8 +108,11 @@ class RetentionTest {
         story.await(tables.create(EVENTS, Rows.TIMED_SCHEMA, tablets, List.of()));
         var _ = story.cluster.auditors().ledger().removals().ask(EVENTS, id -> secondsAfter(id) >= keepSeconds, null);
         story.pass(550);
-        String stream = IntStream.range(0, 99).mapToObj(n -> "s" + n)
-                .filter(name -> HashSpace.tabletOf(name, tablets) == tablets - 1).findFirst().orElseThrow();
+        String stream = IntStream.range(0, 99)
+                .mapToObj(n -> "s" + n)
+                .filter(name -> HashSpace.tabletOf(name, tablets) == tablets - 1)
+                .findFirst()
+                .orElseThrow();
         story.await(story.await(story.client.open(EVENTS, stream)).append(ROWS));
 
         keep(480);

@@ -1,8 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.simulator.world.StoreRequest;
-import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.format.record.LogRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -12,10 +9,12 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
+import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.store.Bucket;
 import java.time.Duration;
 import java.util.List;
@@ -129,9 +128,13 @@ class WokenChildTest {
         var writer = story.await(story.client.open(TABLE, "mover"));
         story.pass(30);
         int left = story.cluster.store().bucketOf(Keys.logOf(CHILD));
-        var slow = story.cluster.store().delay(request -> story.cluster.store().bucketOf(request.key()) == left, Duration.ofSeconds(2));
-        story.hold(request -> request.puts() && (request.key().endsWith(".pack") || request.key().contains("/snapshots/")));
-        var first = story.hold(request -> request.verb() == StoreRequest.Verb.PUT_IF_ABSENT && request.key().contains(CHILD + "/in-"));
+        var slow = story.cluster
+                .store()
+                .delay(request -> story.cluster.store().bucketOf(request.key()) == left, Duration.ofSeconds(2));
+        story.hold(request -> request.puts()
+                && (request.key().endsWith(".pack") || request.key().contains("/snapshots/")));
+        var first = story.hold(request -> request.verb() == StoreRequest.Verb.PUT_IF_ABSENT
+                && request.key().contains(CHILD + "/in-"));
         for (int i = 0; i < 100 && first.hits() == 0; i++) {
             writer.append(1);
             story.world.runUntil(() -> first.hits() > 0, Duration.ofMillis(300));

@@ -187,10 +187,15 @@ public final class ClusterBuckets {
             });
         } else if (!earlier.contains(added.url())) {
             // A takeover starts from the newest snapshot in any bucket, and these may be of an undone history.
-            added.firstKeys(Keys.SHARDS).stream().filter(key -> !key.endsWith("/")).findFirst().ifPresent(key -> {
-                throw added.unfit("holds " + key + ", though the cluster has no record of adding it. If only that record, under"
-                        + " \"buckets/\", is lost, put it back. If the first bucket was wound back, make a new cluster with `tidewater restore`");
-            });
+            added.firstKeys(Keys.SHARDS).stream()
+                    .filter(key -> !key.endsWith("/"))
+                    .findFirst()
+                    .ifPresent(key -> {
+                        throw added.unfit(
+                                "holds " + key
+                                        + ", though the cluster has no record of adding it. If only that record, under"
+                                        + " \"buckets/\", is lost, put it back. If the first bucket was wound back, make a new cluster with `tidewater restore`");
+                    });
         }
         StoreProbe.check(added, placeOfAdded());
         identity.ifPresent(ours -> ours.requireSame(ours.offerTo(added), added));

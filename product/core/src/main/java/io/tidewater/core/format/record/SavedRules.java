@@ -1,6 +1,5 @@
 package io.tidewater.core.format.record;
 
-import io.tidewater.api.table.Gaining;
 import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.Retention;
@@ -14,7 +13,7 @@ public record SavedRules(
         int revision,
         List<SavedPartitioning> partitionings,
         boolean writersMayReplace,
-        @Nullable SavedGaining gaining,
+        boolean gainsColumns,
         @Nullable SavedRetention retention,
         @Nullable SavedSorting sorting) {
     public record SavedSortKey(int fieldId, boolean descending) {}
@@ -38,22 +37,6 @@ public record SavedRules(
                             saved.keys.stream()
                                     .map(key -> new Sorting.Key(key.fieldId, key.descending))
                                     .toList());
-        }
-    }
-
-    public record SavedGaining(boolean on, int firstWaiting, int lastWaiting, long pausedAtMillis, long pauseMillis) {
-        static @Nullable SavedGaining of(Gaining now) {
-            return now.equals(Gaining.NEVER)
-                    ? null
-                    : new SavedGaining(
-                            now.on(), now.firstWaiting(), now.lastWaiting(), now.pausedAtMillis(), now.pauseMillis());
-        }
-
-        static Gaining restore(@Nullable SavedGaining saved) {
-            return saved == null
-                    ? Gaining.NEVER
-                    : new Gaining(
-                            saved.on, saved.firstWaiting, saved.lastWaiting, saved.pausedAtMillis, saved.pauseMillis);
         }
     }
 
@@ -88,7 +71,7 @@ public record SavedRules(
                                 .map(SavedPartitioning::of)
                                 .toList(),
                         rules.writersMayReplace(),
-                        SavedGaining.of(rules.gaining()),
+                        rules.gainsColumns(),
                         rules.retention() == null
                                 ? null
                                 : new SavedRetention(
@@ -106,7 +89,7 @@ public record SavedRules(
                                 .map(SavedPartitioning::restore)
                                 .toList(),
                         saved.writersMayReplace,
-                        SavedGaining.restore(saved.gaining),
+                        saved.gainsColumns,
                         saved.retention == null
                                 ? null
                                 : new Retention(saved.retention.fieldId, saved.retention.keepMillis),

@@ -373,8 +373,8 @@ public final class Manifest implements LogState {
                 return refused.failure();
             }
             case Streams.Duplicate duplicate -> {
-return new Outcome.Done(duplicate.unverified());
-}
+                return new Outcome.Done(duplicate.unverified());
+            }
             case Streams.Fresh _ -> {
                 return store(append, bytes, tablet, addRows);
             }

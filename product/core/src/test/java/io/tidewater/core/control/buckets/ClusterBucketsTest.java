@@ -332,7 +332,9 @@ class ClusterBucketsTest {
     void norIsOneWithLogsWhoseAdditionTheClusterHasForgotten() {
         run(first);
         String url = buckets(first).admit("s3://added", List.of());
-        assertThat(buckets(first).admit(url, List.of())).as("after a killed run").isEqualTo(url);
+        assertThat(buckets(first).admit(url, List.of()))
+                .as("after a killed run")
+                .isEqualTo(url);
         added.put(Keys.SHARDS + "000/snapshots/1", DATA).join();
 
         assertThat(buckets(first).admit(url, List.of(url))).isEqualTo(url);
