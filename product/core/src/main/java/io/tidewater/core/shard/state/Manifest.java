@@ -368,17 +368,11 @@ public final class Manifest implements LogState {
                     .take(append, tablet, rationBytes())
                     .orElseGet(() -> store(append, bytes, tablet, addRows));
         }
-        switch (tablet.streams().append(append, rationBytes(), tablet.formerSchemas())) {
-            case Streams.Refused refused -> {
-                return refused.failure();
-            }
-            case Streams.Duplicate duplicate -> {
-                return new Outcome.Done(duplicate.unverified());
-            }
-            case Streams.Fresh _ -> {
-                return store(append, bytes, tablet, addRows);
-            }
-        }
+        return switch (tablet.streams().append(append, rationBytes(), tablet.formerSchemas())) {
+            case Streams.Refused refused -> refused.failure();
+            case Streams.Duplicate duplicate -> new Outcome.Done(duplicate.unverified());
+            case Streams.Fresh _ -> store(append, bytes, tablet, addRows);
+        };
     }
 
     private Outcome adopt(LogRecord.Adopted writers, Tablet tablet) {
