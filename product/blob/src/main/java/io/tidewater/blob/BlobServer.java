@@ -1,5 +1,24 @@
 package io.tidewater.blob;
 
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.util.concurrent.TimeUnit;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.EventLoopGroup;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.blob.disk.ObjectDisk;
@@ -13,25 +32,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
-import org.eclipse.jetty.http.UriCompliance;
-import org.eclipse.jetty.server.ConnectionFactory;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.util.HostPort;
-import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /** A disk-backed stand-in for S3, for development, tests and benchmarks. */
 public final class BlobServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 4096;
-    private static final int MOST_SELECTORS = 8;
+    private static final int MOST_LOOPS = 8;
+    private static final int MOST_HEAD_BYTES = 16 << 10;
+    private static final int MOST_READ_BYTES = 256 << 10;
 
     private final ObjectDisk disk;
     private final BlobService service;
-    private final Server jetty;
+    private final List<URI> endpoints = new ArrayList<>();
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
+            Math.min(MOST_LOOPS, Runtime.getRuntime().availableProcessors()),
+            new DefaultThreadFactory("blob-http"),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
     /** Serves plain HTTP alone, and syncs every write. */
     public static BlobServer start(
@@ -53,26 +69,24 @@ public final class BlobServer implements AutoCloseable {
             @Nullable String secretKey,
             boolean synced) {
         requireSafe(listen, secretKey);
-        var ports = new ArrayList<>(List.of(new Port(listen, List.of(http()))));
         if (https != null) {
             requireSafe(https.listen(), secretKey);
-            ports.add(new Port(https.listen(), List.of(https.connections(), http())));
         }
+        SslContext tls = https == null ? null : https.context();
         BlobServer server;
         try {
-            server = new BlobServer(new ObjectDisk(directory, synced), ports, profile, secretKey);
+            server = new BlobServer(new ObjectDisk(directory, synced), profile, secretKey);
         } catch (IOException e) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot open " + directory + ": " + e.getMessage(), e);
         }
         try {
-            server.jetty.start();
-        } catch (Exception e) {
+            server.listen(listen, null);
+            if (https != null) {
+                server.listen(https.listen(), tls);
+            }
+        } catch (RuntimeException e) {
             server.close();
-            String reason = (e.getCause() == null ? e : e.getCause()).getMessage();
-            String where = ports.stream()
-                    .map(port -> port.address.getHostString() + ":" + port.address.getPort())
-                    .collect(Collectors.joining(" and "));
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot listen on " + where + ": " + reason, e);
+            throw e;
         }
         return server;
     }
@@ -88,41 +102,41 @@ public final class BlobServer implements AutoCloseable {
         }
     }
 
-    private record Port(InetSocketAddress address, List<ConnectionFactory> protocols) {}
-
-    private BlobServer(ObjectDisk disk, List<Port> ports, Profile profile, @Nullable String secretKey) {
+    private BlobServer(ObjectDisk disk, Profile profile, @Nullable String secretKey) {
         this.disk = disk;
         this.service = new BlobService(disk, profile, secretKey);
-
-        var threads = new QueuedThreadPool();
-        threads.setName("blob-http");
-        threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        threads.setReservedThreads(0);
-        jetty = new Server(threads);
-        for (Port port : ports) {
-            // A selector for each core, because handshakes run on them.
-            int selectors = Math.min(MOST_SELECTORS, Runtime.getRuntime().availableProcessors());
-            var connector = new ServerConnector(jetty, 1, selectors, port.protocols.toArray(ConnectionFactory[]::new));
-            connector.setHost(port.address.getAddress().getHostAddress());
-            connector.setPort(port.address.getPort());
-            connector.setAcceptQueueSize(ACCEPT_QUEUE);
-            connector.setIdleTimeout(profile.idleTimeout().toMillis());
-            jetty.addConnector(connector);
-        }
-        jetty.setHandler(new HttpEdge(service));
     }
 
-    private static HttpConnectionFactory http() {
-        var http = new HttpConfiguration();
-        http.setSendServerVersion(false);
-        // To S3, "//" and ".." are just characters of a key, and here no key becomes a file's path.
-        http.setUriCompliance(UriCompliance.UNSAFE);
-        // Signatures cover header values exactly as they were sent.
-        http.setHeaderCacheCaseSensitive(true);
-        http.setHeaderCacheSize(0);
-        var connections = new HttpConnectionFactory(http);
-        connections.setInputBufferSize(64 << 10);
-        return connections;
+    private void listen(InetSocketAddress address, @Nullable SslContext tls) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(MOST_HEAD_BYTES, MOST_HEAD_BYTES, MOST_READ_BYTES))
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                        }
+                        channel.pipeline()
+                                .addLast(new HttpServerCodec(MOST_HEAD_BYTES, MOST_HEAD_BYTES, MOST_READ_BYTES))
+                                .addLast(new HttpServerExpectContinueHandler())
+                                .addLast(new HttpEdge(service, channel));
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+                    bound.cause());
+        }
+        int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+        endpoints.add(URI.create((tls == null ? "http://" : "https://")
+                + NetUtil.toSocketAddressString(address.getAddress().getHostAddress(), port)));
     }
 
     public URI endpoint() {
@@ -131,21 +145,14 @@ public final class BlobServer implements AutoCloseable {
 
     /** The plain one, and then the one with TLS if there is one. */
     public List<URI> endpoints() {
-        return Arrays.stream(jetty.getConnectors())
-                .map(ServerConnector.class::cast)
-                .map(connector -> URI.create("%s://%s:%d"
-                        .formatted(
-                                connector.getProtocols().contains("ssl") ? "https" : "http",
-                                HostPort.normalizeHost(connector.getHost()),
-                                connector.getLocalPort())))
-                .toList();
+        return List.copyOf(endpoints);
     }
 
     @Override
     public void close() {
         try (disk) {
-            LifeCycle.stop(jetty);
             service.stop();
+            loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

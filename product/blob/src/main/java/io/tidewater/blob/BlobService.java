@@ -27,6 +27,13 @@ final class BlobService {
     private final S3Api api;
     private final AdminRoutes admin;
 
+    /** @param client null if neither the profile nor a cut applies */
+    record Answer(S3Reply reply, long dueNanos, @Nullable String client) {
+        static Answer atOnce(S3Reply reply) {
+            return new Answer(reply, System.nanoTime(), null);
+        }
+    }
+
     BlobService(ObjectDisk disk, Profile profile, @Nullable String secretKey) {
         signature = secretKey == null ? null : new SignatureV4(secretKey);
         conditions = new Conditions(profile);
@@ -34,28 +41,43 @@ final class BlobService {
         admin = new AdminRoutes(disk, conditions, clients);
     }
 
-    S3Reply answer(S3Request request) throws IOException, InterruptedException, CutOffException {
-        long arrivalNanos = System.nanoTime();
+    /** Gives the request its effect. The answer must then wait until it is due, and this service {@link #releases} it. */
+    Answer answer(S3Request request, long arrivalNanos) throws IOException, InterruptedException, CutOffException {
         authorize(request);
         if (request.path().startsWith(AdminRoutes.PREFIX)) {
-            return admin.answer(request);
+            return Answer.atOnce(admin.answer(request));
         }
         String client = SignatureV4.accessKeyId(request);
         clients.stayUnheardIfCut(client);
         String bucket = request.bucket();
         Operation operation = profile() == Profile.NOT_ATOMIC ? receiveAfterALook(request) : api.receive(request);
         clients.countRequest(client, operation.verb());
-        S3Reply reply = conditions.run(bucket, operation, arrivalNanos);
-        if (reply.status() == 503) {
+        Conditions.Delayed outcome = conditions.run(bucket, operation, arrivalNanos);
+        if (outcome.reply().status() == 503) {
             clients.countThrottled(client);
         }
-        try {
-            clients.stayUnheardIfCut(client);
-        } catch (CutOffException e) {
-            reply.close();
-            throw e;
+        return new Answer(outcome.reply(), arrivalNanos + outcome.delayNanos(), client);
+    }
+
+    /** Whether an answer that is due may be sent. If its client is cut off it never is, and {@code hangUp} runs once the cut ends. */
+    boolean releases(Answer answer, Runnable hangUp) {
+        String client = answer.client();
+        if (client == null) {
+            return true;
         }
-        return reply;
+        conditions.countIfLate(answer.dueNanos());
+        if (!clients.isCut(client)) {
+            return true;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                clients.stayUnheardIfCut(client);
+            } catch (InterruptedException | CutOffException _) {
+                // However the wait ends, the answer is lost.
+            }
+            hangUp.run();
+        });
+        return false;
     }
 
     private Operation receiveAfterALook(S3Request request) throws IOException, InterruptedException {

@@ -60,6 +60,10 @@ final class Clients {
         cuts.keySet().forEach(this::heal);
     }
 
+    boolean isCut(String accessKeyId) {
+        return cuts.containsKey(accessKeyId);
+    }
+
     /** If the client is cut off, waits for the cut to end and then throws, so that the request is never answered. */
     void stayUnheardIfCut(String accessKeyId) throws InterruptedException, CutOffException {
         CountDownLatch cut = cuts.get(accessKeyId);

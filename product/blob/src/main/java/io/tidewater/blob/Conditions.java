@@ -32,6 +32,9 @@ final class Conditions {
 
     private record Limited(String bucket, boolean writes, Duration allowance) {}
 
+    /** A reply, and how long after its request's arrival it is due. */
+    record Delayed(S3Reply reply, long delayNanos) {}
+
     Conditions(Profile profile) {
         this.profile = profile;
     }
@@ -49,8 +52,8 @@ final class Conditions {
         profile = next;
     }
 
-    /** Blocks until the answer is due, and closes the operation. */
-    S3Reply run(String bucket, Operation operation, long arrivalNanos) throws IOException, InterruptedException {
+    /** Blocks until the operation has had its effect, and closes it. */
+    Delayed run(String bucket, Operation operation, long arrivalNanos) throws IOException, InterruptedException {
         Profile now = profile;
         Verb verb = operation.verb();
         Fault fault = !now.isLikeS3() || admits(bucket, operation, now.allowance())
@@ -58,31 +61,26 @@ final class Conditions {
                 : Fault.SLOW_DOWN;
         if (fault == Fault.LANDS_LATE) {
             Thread.startVirtualThread(() -> landLate(operation));
-            return refuse(now, verb, arrivalNanos, injectedError());
+            return refuse(now, verb, injectedError());
         }
         try (operation) {
             return switch (fault) {
                 case SLOW_DOWN ->
-                    refuse(now, verb, arrivalNanos, new S3Error(503, "SlowDown", "Reduce your request rate."));
+                    refuse(now, verb, new S3Error(503, "SlowDown", "Reduce your request rate."));
                 case CONFLICT ->
-                    refuse(
-                            now,
-                            verb,
-                            arrivalNanos,
+                    refuse(now, verb,
                             new S3Error(409, "ConditionalRequestConflict", "Another write of this key is under way."));
-                case SERVER_ERROR, LANDS_LATE -> refuse(now, verb, arrivalNanos, injectedError());
+                case SERVER_ERROR, LANDS_LATE -> refuse(now, verb, injectedError());
                 case ERROR_IN_200 ->
-                    refuse(
-                            now,
-                            verb,
-                            arrivalNanos,
+                    refuse(now, verb,
                             new S3Error(200, "InternalError", "The profile made this request fail late."));
                 case STORED_BUT_FAILED -> {
-                    write(now, operation, arrivalNanos).close();
-                    yield injectedError().reply();
+Delayed stored = write(now, operation, arrivalNanos);
+ stored.reply().close();
+                    yield new Delayed(injectedError().reply(), stored.delayNanos());
                 }
-                case CUT_SHORT -> cutShort(read(now, operation, arrivalNanos));
-                case NONE -> verb.writes() ? write(now, operation, arrivalNanos) : read(now, operation, arrivalNanos);
+                case CUT_SHORT -> cutShort(read(now, operation));
+                case NONE -> verb.writes() ? write(now, operation, arrivalNanos) : read(now, operation);
             };
         }
     }
@@ -100,35 +98,29 @@ final class Conditions {
      * A usual write starts at once, to leave its whole delay to the disk. A slow one takes effect at a random point, so
      * it is sometimes stored long before its answer and sometimes overtaken, and clients meet both cases.
      */
-    private S3Reply write(Profile profile, Operation operation, long arrivalNanos)
+    private static Delayed write(Profile profile, Operation operation, long arrivalNanos)
             throws IOException, InterruptedException {
         long bytes = operation.content() == null ? 0 : operation.content().length();
         long delay = drawDelay(profile, operation.verb(), bytes);
         sleepUntil(arrivalNanos + ThreadLocalRandom.current().nextLong(Math.max(1, delay - DISK_NANOS)));
-        S3Reply reply = operation.run();
-        answerAt(arrivalNanos + delay);
-        return reply;
+        return new Delayed(operation.run(), delay);
     }
 
-    private S3Reply read(Profile profile, Operation operation, long arrivalNanos)
-            throws IOException, InterruptedException {
+    private static Delayed read(Profile profile, Operation operation) throws IOException {
         S3Reply reply = operation.run();
         long bytes = operation.verb() == Verb.HEAD ? 0 : reply.length();
-        answerAt(arrivalNanos + drawDelay(profile, operation.verb(), bytes));
-        return reply;
+        return new Delayed(reply, drawDelay(profile, operation.verb(), bytes));
     }
 
     /** A refusal takes as long as a small request: clients get no hint that S3 would not give. */
-    private static S3Reply refuse(Profile profile, Verb verb, long arrivalNanos, S3Error refusal)
-            throws InterruptedException {
-        sleepUntil(arrivalNanos + drawDelay(profile, verb, 0));
-        return refusal.reply();
+    private static Delayed refuse(Profile profile, Verb verb, S3Error refusal) {
+        return new Delayed(refusal.reply(), drawDelay(profile, verb, 0));
     }
 
-    private static S3Reply cutShort(S3Reply whole) throws IOException {
-        try (whole) {
+    private static Delayed cutShort(Delayed answer) throws IOException {
+        try (S3Reply whole = answer.reply()) {
             byte[] start = whole.body().readNBytes((int) Math.min(MOST_BYTES_BEFORE_CUT, whole.length() / 2));
-            return new S3Reply(whole.status(), whole.headers(), whole.length(), new ByteArrayInputStream(start));
+            return new Delayed(new S3Reply(whole.status(), whole.headers(), whole.length(), new ByteArrayInputStream(start)), answer.delayNanos());
         }
     }
 
@@ -149,8 +141,7 @@ final class Conditions {
         return profile.drawDelay(verb, bytes, ThreadLocalRandom.current()).toNanos();
     }
 
-    private void answerAt(long dueNanos) throws InterruptedException {
-        sleepUntil(dueNanos);
+    void countIfLate(long dueNanos) {
         if (System.nanoTime() - dueNanos > LATE_NANOS) {
             lateAnswers.increment();
         }

@@ -14,8 +14,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that changes the index. It takes all waiting changes as a group, so two syncs serve any number of
- * writes, and it tests their conditions in order, which is what makes a conditional PUT atomic.
+ * Changes the index, one group at a time. A caller that finds nobody at work commits all waiting changes, so two syncs
+ * serve any number of writes. It tests their conditions in order, which is what makes a conditional PUT atomic. Callers
+ * must not be interrupted, since that would close the index's file.
  */
 final class Committer implements AutoCloseable {
     /** Gives the key this content, or none, if the condition holds for what the key has by then. */
@@ -29,25 +30,31 @@ final class Committer implements AutoCloseable {
 
     private final Index index;
     private final DataFiles files;
-    private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>();
-    private final Thread thread =
-            Thread.ofPlatform().daemon().name("blob-commit").unstarted(this::run);
+    private final List<Waiting> queue = new ArrayList<>();
+    private boolean atWork;
     private boolean closed;
 
     Committer(Index index, DataFiles files) {
         this.index = index;
         this.files = files;
-        thread.start();
     }
 
     /** Blocks until the changes are durable, and says whether every condition held. */
     boolean commit(List<Change> changes) throws IOException {
         var waiting = new Waiting(changes, new CompletableFuture<>());
+        boolean leads;
         synchronized (this) {
             if (closed) {
                 throw new IOException("the blob service is stopping");
             }
             queue.add(waiting);
+            leads = !atWork;
+            atWork = true;
+        }
+        if (leads && commitWaiting()) {
+            Thread.startVirtualThread(() -> {
+                while (commitWaiting()) {}
+            });
         }
         try {
             return waiting.allApplied().join();
@@ -56,20 +63,22 @@ final class Committer implements AutoCloseable {
         }
     }
 
-    private void run() {
-        while (true) {
-            List<Waiting> group = new ArrayList<>();
-            try {
-                group.add(queue.take());
-            } catch (InterruptedException stopping) {
-                return;
-            }
-            queue.drainTo(group);
-            try {
-                commitGroup(group);
-            } catch (IOException | RuntimeException e) {
-                group.forEach(waiting -> waiting.allApplied().completeExceptionally(e));
-            }
+    /** Says whether more have come meanwhile, which the caller must then see to. */
+    private boolean commitWaiting() {
+        List<Waiting> group;
+        synchronized (this) {
+            group = List.copyOf(queue);
+            queue.clear();
+        }
+        try {
+            commitGroup(group);
+        } catch (IOException | RuntimeException e) {
+            group.forEach(waiting -> waiting.allApplied().completeExceptionally(e));
+        }
+        synchronized (this) {
+            atWork = !queue.isEmpty();
+            notifyAll();
+            return atWork;
         }
     }
 
@@ -112,16 +121,14 @@ final class Committer implements AutoCloseable {
 
     /** Finishes the changes that are waiting. */
     @Override
-    public void close() {
-        var last = new Waiting(List.of(), new CompletableFuture<>());
-        synchronized (this) {
-            if (closed) {
-                return;
+    public synchronized void close() {
+        closed = true;
+        try {
+            while (atWork) {
+                wait();
             }
-            closed = true;
-            queue.add(last);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
-        last.allApplied().exceptionally(_ -> false).join();
-        thread.interrupt();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.blob.disk;
 
+import java.util.Objects;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -35,6 +36,7 @@ final class DataFiles implements AutoCloseable {
     /** The JDK copies each write to native memory, and beyond this size that is mapped afresh every time. */
     private static final int WRITE_BYTES = 64 << 10;
 
+    private static final int MOST_IDLE_BUFFERS = 16;
     private static final long SEGMENT_BYTES = 32 << 20;
     private static final String SUFFIX = ".data";
     /** Most short-lived objects die within this many sweeps, and copying them first would be wasted work. */
@@ -47,6 +49,7 @@ final class DataFiles implements AutoCloseable {
     /** The open segments that nobody is writing to, the last used first. */
     private final Deque<Segment> idle = new ConcurrentLinkedDeque<>();
 
+    private final Deque<byte[]> buffers = new ConcurrentLinkedDeque<>();
     private final Set<Segment> unsynced = ConcurrentHashMap.newKeySet();
 
     private static final class Usage {
@@ -98,10 +101,18 @@ final class DataFiles implements AutoCloseable {
                     .update(ByteBuffer.allocate(8)
                             .putLong(0, ThreadLocalRandom.current().nextLong()));
         }
-        byte[] head = hashed.readNBytes(LARGE_BYTES);
-        if (head.length < LARGE_BYTES) {
-            return append(head, hex(hashed));
+        byte[] head = Objects.requireNonNullElseGet(buffers.pollFirst(), () -> new byte[LARGE_BYTES]);
+        try {
+            int length = hashed.readNBytes(head, 0, LARGE_BYTES);
+            return length < LARGE_BYTES ? append(head, length, hex(hashed)) : receiveLarge(head, hashed);
+        } finally {
+            if (buffers.size() < MOST_IDLE_BUFFERS) {
+                buffers.addFirst(head);
+            }
         }
+    }
+
+    private Content receiveLarge(byte[] head, DigestInputStream hashed) throws IOException {
         long file = lastFile.incrementAndGet();
         try (var channel = FileChannel.open(path(file), CREATE_NEW, WRITE)) {
             var out = Channels.newOutputStream(channel);
@@ -125,21 +136,21 @@ final class DataFiles implements AutoCloseable {
     }
 
     /** Adds the bytes to a segment that no other caller is writing to. */
-    Content append(byte[] bytes, String tag) throws IOException {
+    Content append(byte[] bytes, int length, String tag) throws IOException {
         Segment free = idle.pollFirst();
         Segment segment = free == null ? newSegment() : free;
         long offset = segment.usage().bytes.get();
         boolean reusable = false;
         try {
-            for (int at = 0; at < bytes.length; at += WRITE_BYTES) {
-                segment.out().write(bytes, at, Math.min(WRITE_BYTES, bytes.length - at));
+            for (int at = 0; at < length; at += WRITE_BYTES) {
+                segment.out().write(bytes, at, Math.min(WRITE_BYTES, length - at));
             }
-            segment.usage().liveBytes.addAndGet(bytes.length);
-            reusable = segment.usage().bytes.addAndGet(bytes.length) < SEGMENT_BYTES;
+            segment.usage().liveBytes.addAndGet(length);
+            reusable = segment.usage().bytes.addAndGet(length) < SEGMENT_BYTES;
             if (synced) {
                 unsynced.add(segment);
             }
-            return new Content(this, segment.file(), offset, bytes.length, tag);
+            return new Content(this, segment.file(), offset, length, tag);
         } finally {
             if (reusable) {
                 idle.addFirst(segment);

@@ -123,7 +123,7 @@ public final class ObjectDisk implements AutoCloseable {
                     continue;
                 }
                 try (var in = read(object, 0, object.length())) {
-                    written.add(files.append(in.readAllBytes(), object.tag()));
+                    written.add(files.append(in.readAllBytes(), Math.toIntExact(object.length()), object.tag()));
                 }
                 copies.add(new Change(
                         entry.getKey(), Optional.of(object)::equals, written.getLast(), object.modifiedMillis()));
