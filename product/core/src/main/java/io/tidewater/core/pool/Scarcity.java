@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Judges whether checkpoints are short of cores or of the link to the store, by where they queue. It needs no figure for the
- * link: files queue for it when more are on their way than it has just carried. Runs on the loop.
+ * link: files queue for it when far more are on their way than it has just carried. Runs on the loop.
  */
 final class Scarcity {
     /** Two trips to the store, so that files which are only in flight do not count as a queue. */
@@ -16,6 +16,9 @@ final class Scarcity {
 
     /** What may be sent before the link has shown anything. One of 1 Gbit/s carries it in half that time. */
     private static final long UNPROVEN_BYTES = 8 << 20;
+
+    /** A burst's uploads speed up as its handshakes end, and busy cores are late to see them stored. Neither is a queue. */
+    private static final int GROWTH = 2;
 
     /** One connection takes longer over a larger file's extra bytes than a core would take to compress them. */
     private static final long CONNECTION_BYTES = 4 << 20;
@@ -54,7 +57,7 @@ final class Scarcity {
         forgetOld();
         return passBytes < CONNECTION_BYTES
                 && isRecent(queuedNanos)
-                && unstoredBytes <= Math.max(UNPROVEN_BYTES, latelyBytes);
+                && unstoredBytes <= UNPROVEN_BYTES + GROWTH * latelyBytes;
     }
 
     private void forgetOld() {
