@@ -1,5 +1,8 @@
 package io.tidewater.core.log;
 
+import io.tidewater.api.table.TableName;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -54,8 +57,28 @@ public final class ShardLog {
     /** A record, or without one a request for proof of ownership. */
     private record Entry(@Nullable LogRecord record, Pace pace, long bytes, Completion<Outcome> outcome) {}
 
+    /** A seal need not know its table's id. */
+    private record Place(TableName table, int index) {
+        static Place of(TabletRef tablet) {
+            return new Place(tablet.table(), tablet.index());
+        }
+    }
+
     /** The entries of one object. {@code answered} ends when they all have. */
-    private record Batch(List<Entry> entries, long bytes, CompletableFuture<Void> answered) {
+    private record Batch(List<Entry> entries, long bytes, CompletableFuture<Void> answered, Set<Place> withRows) {
+        /** The set is filled by the first to ask. In a burst, dozens of seals ask of each batch. */
+        boolean addsRowsTo(TabletRef tablet) {
+            if (withRows.isEmpty()) {
+                for (Entry entry : entries) {
+                    if (entry.record() instanceof LogRecord.OfTablet rows
+                            && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)) {
+                        withRows.add(Place.of(rows.tablet()));
+                    }
+                }
+            }
+            return withRows.contains(Place.of(tablet));
+        }
+
         @Nullable
         LogRecord first() {
             return entries.getFirst().record();
@@ -176,17 +199,10 @@ public final class ShardLog {
         CompletableFuture<Outcome> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         ahead.addFirst(ahead.removeLast());
         sending.stream()
-                .filter(batch -> batch.entries().stream().anyMatch(entry -> addsRowsTo(tablet, entry.record())))
+                .filter(batch -> batch.addsRowsTo(tablet))
                 .reduce((_, later) -> later)
                 .ifPresentOrElse(batch -> batch.answered().thenRun(rowsAreFinal), rowsAreFinal);
         return sealed;
-    }
-
-    private static boolean addsRowsTo(TabletRef tablet, @Nullable LogRecord record) {
-        return record instanceof LogRecord.OfTablet rows
-                && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)
-                && rows.tablet().index() == tablet.index()
-                && rows.tablet().table().equals(tablet.table());
     }
 
     /** Writes what is waiting, then the fence, and closes. */
@@ -455,7 +471,7 @@ public final class ShardLog {
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
         } while (next() != null && bytes < MAX_OBJECT_BYTES && !isFenceNext());
         lastWriteBytes = bytes;
-        return new Batch(batch, bytes, Futures.pending());
+        return new Batch(batch, bytes, Futures.pending(), new HashSet<>());
     }
 
     private List<Outcome> apply(LogObject object) {
