@@ -65,18 +65,18 @@ final class Conditions {
         }
         try (operation) {
             return switch (fault) {
-                case SLOW_DOWN ->
-                    refuse(now, verb, new S3Error(503, "SlowDown", "Reduce your request rate."));
+                case SLOW_DOWN -> refuse(now, verb, new S3Error(503, "SlowDown", "Reduce your request rate."));
                 case CONFLICT ->
-                    refuse(now, verb,
+                    refuse(
+                            now,
+                            verb,
                             new S3Error(409, "ConditionalRequestConflict", "Another write of this key is under way."));
                 case SERVER_ERROR, LANDS_LATE -> refuse(now, verb, injectedError());
                 case ERROR_IN_200 ->
-                    refuse(now, verb,
-                            new S3Error(200, "InternalError", "The profile made this request fail late."));
+                    refuse(now, verb, new S3Error(200, "InternalError", "The profile made this request fail late."));
                 case STORED_BUT_FAILED -> {
-Delayed stored = write(now, operation, arrivalNanos);
- stored.reply().close();
+                    Delayed stored = write(now, operation, arrivalNanos);
+                    stored.reply().close();
                     yield new Delayed(injectedError().reply(), stored.delayNanos());
                 }
                 case CUT_SHORT -> cutShort(read(now, operation));
@@ -120,7 +120,9 @@ Delayed stored = write(now, operation, arrivalNanos);
     private static Delayed cutShort(Delayed answer) throws IOException {
         try (S3Reply whole = answer.reply()) {
             byte[] start = whole.body().readNBytes((int) Math.min(MOST_BYTES_BEFORE_CUT, whole.length() / 2));
-            return new Delayed(new S3Reply(whole.status(), whole.headers(), whole.length(), new ByteArrayInputStream(start)), answer.delayNanos());
+            return new Delayed(
+                    new S3Reply(whole.status(), whole.headers(), whole.length(), new ByteArrayInputStream(start)),
+                    answer.delayNanos());
         }
     }
 

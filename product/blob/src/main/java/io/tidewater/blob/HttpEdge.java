@@ -1,10 +1,5 @@
 package io.tidewater.blob;
 
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import io.netty.handler.codec.http.LastHttpContent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -16,17 +11,19 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.tidewater.blob.BlobService.Answer;
 import io.tidewater.blob.Clients.CutOffException;
@@ -36,10 +33,12 @@ import io.tidewater.blob.s3.S3Request;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,9 +136,8 @@ final class HttpEdge extends SimpleChannelInboundHandler<HttpObject> {
 
     /** A connection is idle only while it waits for the client to send. The profile may change at any time. */
     private void closeOnceIdle() {
-        boolean isBusy = repliesLeaving > 0
-                || !channel.config().isAutoRead()
-                || (exchange != null && exchange.body.isWhole());
+        boolean isBusy =
+                repliesLeaving > 0 || !channel.config().isAutoRead() || (exchange != null && exchange.body.isWhole());
         long left = service.profile().idleTimeout().toNanos() - (isBusy ? 0 : System.nanoTime() - activeNanos);
         if (left <= 0) {
             channel.close();

@@ -1,14 +1,11 @@
 package io.tidewater.blob;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.ReferenceCountUtil;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** A second port, on which the blob service speaks TLS, as S3 does beside its plain one. The files are PEM. */

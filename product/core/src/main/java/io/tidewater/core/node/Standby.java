@@ -35,6 +35,9 @@ final class Standby {
     /** A node that has a backlog has short lulls too. */
     private static final int TIMEOUTS_OF_CALM = 2;
 
+    /** Logs are not followed at the start of a burst. A takeover then has at most this much more to read. */
+    private static final int TIMEOUTS_OF_PAUSE = 1;
+
     /** A dead owner's shards are nobody's to inherit any more, just when they are about to be taken. */
     private static final int TIMEOUTS_OF_GRACE = 3;
 
@@ -79,6 +82,7 @@ final class Standby {
     private final boolean enabled;
     private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
     private long calmAtNanos;
+    private long pauseEndsNanos;
     private long nextPlanNanos;
     private long nextSweepNanos;
     private boolean packsChanged;
@@ -105,12 +109,15 @@ final class Standby {
         this.nextPlanNanos = env.loop().nanoTime();
         this.nextSweepNanos = nextPlanNanos;
         this.calmAtNanos = nextPlanNanos;
+        this.pauseEndsNanos = nextPlanNanos;
     }
 
     void tick(Survey survey, List<Shard> served) {
         long now = env.loop().nanoTime();
         if (busy.getAsBoolean()) {
             calmAtNanos = now + TIMEOUTS_OF_CALM * timeoutNanos;
+        } else {
+            pauseEndsNanos = now + TIMEOUTS_OF_PAUSE * timeoutNanos;
         }
         if (now - nextSweepNanos >= 0) {
             nextSweepNanos = now + TIMEOUTS_BETWEEN_SWEEPS * timeoutNanos;
@@ -175,7 +182,9 @@ final class Standby {
             if (watch.start.heldBytes() > 0 && heldBytes() > memory.limitBytes()) {
                 watch.start.forget(status.snapshotPosition());
             }
-            watch.start.follow(status.position(), status.snapshotPosition());
+            if (now - pauseEndsNanos >= 0 || !busy.getAsBoolean()) {
+                watch.start.follow(status.position(), status.snapshotPosition());
+            }
         } else if (watch.lateNanos == null && now - watch.nextReadNanos >= 0) {
             watch.lateNanos = now;
             watch.nextReadNanos = now + TIMEOUTS_BETWEEN_ALARMS * timeoutNanos;
