@@ -69,6 +69,9 @@ public final class Session {
     private boolean midFrame;
     private boolean watched;
     private Scheduler.@Nullable Timer hold;
+    /** Whose acknowledgements wait without a timer, until they are late. */
+    private @Nullable Company heldLong;
+
     private boolean flushDue;
     private boolean closed;
 
@@ -556,14 +559,22 @@ public final class Session {
     }
 
     private void flushAfterHold(Company others) {
-        if (hold == null && !flushDue) {
-            long nanos = Math.clamp(others.lateNanos - sessions.loop.nanoTime(), HOLD_NANOS / 2, HOLD_NANOS);
+        if (hold != null || flushDue) {
+            return;
+        }
+        long untilLate = others.lateNanos - sessions.loop.nanoTime();
+        // A client that has more under way may be waiting for this acknowledgement to send on.
+        if (untilLate > 0 && sessions.isCrowded() && unanswered.size() == others.unanswered) {
+            heldLong = heldLong == null ? others : heldLong;
+        } else {
+            long nanos = Math.clamp(untilLate, HOLD_NANOS / 2, HOLD_NANOS);
             hold = sessions.loop.schedule(Duration.ofNanos(nanos), this::flush);
         }
     }
 
     void flush() {
         flushDue = false;
+        heldLong = null;
         if (hold != null) {
             hold.cancel();
             hold = null;
@@ -577,6 +588,9 @@ public final class Session {
 
     /** Returns whether there is more to watch. */
     boolean tick(long now) {
+        if (heldLong != null && (now - heldLong.lateNanos >= 0 || isIdle())) {
+            flushSoon();
+        }
         if (!isIdle() && now - sentNanos >= KEEP_ALIVE_NANOS) {
             send(new Frame.Alive(0));
         }

@@ -28,6 +28,9 @@ public final class Sessions {
 
     private static final Duration TICK = Duration.ofMillis(50);
 
+    /** With this many connections waiting, writing to sockets is the largest part of the thread's work. */
+    private static final int CROWD = 32;
+
     /** Up to this size so few shards change hands that every node can tell all its clients of each at once. */
     private static final int FEW_NODES = 6;
 
@@ -108,6 +111,11 @@ public final class Sessions {
         if (!drainDue.get() && drainDue.compareAndSet(false, true)) {
             loop.execute(this::drain);
         }
+    }
+
+    /** Whether saving a write is worth keeping an acknowledgement for longer. */
+    boolean isCrowded() {
+        return watched.size() >= CROWD;
     }
 
     void flushSoon(Session session) {

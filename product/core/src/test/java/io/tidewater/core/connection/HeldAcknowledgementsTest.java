@@ -47,6 +47,47 @@ class HeldAcknowledgementsTest {
     }
 
     @Test
+    void inACrowdTheyWaitLongerForTheLast() {
+        arriveInACrowd(3);
+
+        storeAt(60, 120, 190);
+
+        assertThat(writtenAtMillis).containsExactly(190L);
+    }
+
+    @Test
+    void evenInACrowdTheyWaitOnlyUntilTheyAreLate() {
+        arriveInACrowd(3);
+
+        storeAt(60, 210, 290);
+
+        assertThat(writtenAtMillis).containsExactly(200L, 235L, 290L);
+    }
+
+    @Test
+    void aClientThatSendsOnWithoutWaitingIsNotHeldLongerInACrowd() {
+        Session session = arriveInACrowd(2);
+        session.beginRead();
+        session.receive(new Frame.Append(3, 0, 3, 0, null, new byte[1]));
+        session.endRead(false);
+
+        storeAt(60, 190);
+
+        assertThat(writtenAtMillis).containsExactly(110L, 190L);
+    }
+
+    @Test
+    void oneThatWaitsForACancelledAppendIsNotForgotten() {
+        Session session = arriveInACrowd(2);
+        storeAt(60);
+
+        session.receive(new Frame.Cancel(2));
+        passUntil(290);
+
+        assertThat(writtenAtMillis).containsExactly(100L);
+    }
+
+    @Test
     void aRelayIsNotKeptWaitingAsWell() {
         arrive(2, false);
         storeAt(100, 110);
@@ -65,7 +106,15 @@ class HeldAcknowledgementsTest {
         assertThat(sessions.unansweredCalls()).isZero();
     }
 
-    private void arrive(int count, boolean fromAJob) {
+    private Session arriveInACrowd(int count) {
+        Session first = arrive(count, true);
+        for (int other = 0; other < 40; other++) {
+            arrive(1, true);
+        }
+        return first;
+    }
+
+    private Session arrive(int count, boolean fromAJob) {
         var ends = new Ends();
         Session session = sessions.open(ends, ends, fromAJob);
         writtenAtMillis.clear();
@@ -78,6 +127,7 @@ class HeldAcknowledgementsTest {
             session.receive(new Frame.Append(id, 0, id, 0, null, new byte[1]));
         }
         session.endRead(false);
+        return session;
     }
 
     private void storeAt(int... millis) {
