@@ -29,8 +29,8 @@ final class Link implements Dialer.Receiver {
     private static final long SPARE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /**
-     * A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. A crowded
-     * node polls every 4 ms, so one write takes what two polls have brought.
+     * A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. So a relay
+     * leaves this long between its writes. A crowded node polls more rarely, and writes what each poll has brought.
      */
     private static final Duration GATHERING = Duration.ofMillis(3);
 
@@ -63,6 +63,7 @@ final class Link implements Dialer.Receiver {
     private boolean accepted;
     private boolean pingIsTelling;
     private long usedNanos;
+    private long flushedNanos;
     private boolean slow;
     private boolean silent;
     private boolean flushDue;
@@ -73,6 +74,7 @@ final class Link implements Dialer.Receiver {
         this.links = links;
         this.address = address;
         this.pingNanos = links.loop.nanoTime();
+        this.flushedNanos = pingNanos;
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
         this.heardNanos = pingNanos + SILENT_NANOS;
         this.pipe = dialer.dial(Transport.addressOf(address), this);
@@ -332,21 +334,31 @@ final class Link implements Dialer.Receiver {
     /** The frames of one turn of the loop leave together. A relay gathers appends for longer, once it has many. */
     private void write(Frame frame) {
         pipe.write(frame);
-        if (frame instanceof Frame.Append && unanswered.size() >= CROWD && links.belongToNode()) {
-            if (!flushDue && !gathering) {
-                gathering = true;
-                links.loop.schedule(GATHERING, () -> {
-                    gathering = false;
-                    pipe.flush();
-                });
-            }
-        } else if (!flushDue) {
+        if (flushDue) {
+            return;
+        }
+        boolean crowded = frame instanceof Frame.Append && unanswered.size() >= CROWD && links.belongToNode();
+        if (crowded && gathering) {
+            return;
+        }
+        if (crowded && links.loop.nanoTime() - flushedNanos < GATHERING.toNanos()) {
+            gathering = true;
+            links.loop.schedule(GATHERING, () -> {
+                gathering = false;
+                flush();
+            });
+        } else {
             flushDue = true;
             links.loop.execute(() -> {
                 flushDue = false;
-                pipe.flush();
+                flush();
             });
         }
+    }
+
+    private void flush() {
+        flushedNanos = links.loop.nanoTime();
+        pipe.flush();
     }
 
     private void report(Health health) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * reply to send, ends the pause. See journal/decisions/speed/steady-cpu.md.
  */
 final class PacedPolling implements IoHandler {
-    private static final long INTERVAL_NANOS = 4_000_000;
+    private static final long INTERVAL_NANOS = 8_000_000;
 
     /** About 1,500 appends a second. A few clients that make one call after another are never held up. */
     private static final int CROWD = 200;

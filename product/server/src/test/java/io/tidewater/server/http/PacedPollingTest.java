@@ -27,14 +27,14 @@ class PacedPollingTest {
     }
 
     @Test
-    void aCrowdedLoopPollsOnABeatOfFourMillisecondsUnlessItsWorkTakesLonger() {
+    void aCrowdedLoopPollsOnABeatOfEightMillisecondsUnlessItsWorkTakesLonger() {
         requestsUnderWay = 200;
         pollAfterWork(500, true);
         pollAfterWork(1500, true);
-        pollAfterWork(5000, true);
+        pollAfterWork(9000, true);
         pollAfterWork(0, true);
 
-        assertThat(polledAtMicros).containsExactly(4000L, 8000L, 13000L, 16000L);
+        assertThat(polledAtMicros).containsExactly(8000L, 16000L, 25000L, 32000L);
     }
 
     @Test
