@@ -1,5 +1,8 @@
 package io.tidewater.client.http;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -33,6 +36,9 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
 
     /** With its header, a full message is two whole TLS records. */
     private static final int MESSAGE_BYTES = (32 << 10) - HEADROOM;
+
+    /** Always inlined. A node's compiler leaves several calls in each of a buffer's own accessors. */
+    private static final VarHandle WORD = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final boolean atNode;
     private @Nullable ChannelHandlerContext context;
@@ -195,12 +201,12 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
 
     /** Masks or unmasks what remains of a buffer, and gives the mask for the bytes that follow it. */
     private static int applyMask(ByteBuffer bytes, int mask) {
-        long wide = Integer.toUnsignedLong(mask) << Integer.SIZE | Integer.toUnsignedLong(mask);
+        long wide = Long.reverseBytes(Integer.toUnsignedLong(mask) << Integer.SIZE | Integer.toUnsignedLong(mask));
         int start = bytes.position();
         int words = bytes.remaining() / Long.BYTES;
         for (int i = 0; i < words; i++) {
             int at = start + i * Long.BYTES;
-            bytes.putLong(at, bytes.getLong(at) ^ wide);
+            WORD.set(bytes, at, (long) WORD.get(bytes, at) ^ wide);
         }
         int turned = mask;
         for (int at = start + words * Long.BYTES; at < bytes.limit(); at++) {
