@@ -58,7 +58,7 @@ final class ConnectionPool {
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
 
     private int opening;
-    private long usedNanos = System.nanoTime() - WARM_NANOS;
+    private volatile long usedNanos = System.nanoTime() - WARM_NANOS;
 
     /** @param warm how many connections to keep ready, whether they are used or not */
     ConnectionPool(EventLoop loop, Origin origin, IntSupplier warm) {
@@ -73,9 +73,14 @@ final class ConnectionPool {
         return loop;
     }
 
+    /** Keeps the pool warm, as a request does. From any thread. */
+    void expectRequests() {
+        usedNanos = System.nanoTime();
+    }
+
     /** Only on the loop. */
     void send(Exchange exchange) {
-        usedNanos = System.nanoTime();
+        expectRequests();
         InetAddress rival = underWay.get(exchange.request().uri());
         InetAddress avoided = rival != null && addresses.hasOtherThan(rival) ? rival : null;
         for (var each = idle.iterator(); each.hasNext(); ) {

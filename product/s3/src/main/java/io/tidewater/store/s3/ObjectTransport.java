@@ -67,7 +67,7 @@ final class ObjectTransport implements AutoCloseable {
     /** No more uploads than this are sent to one bucket at a time. */
     private static final int WARM_FOR_A_BUCKET = 256;
 
-    private static final int WARM_FOR_PROMPT = 16;
+    private static final int WARM_FOR_PROMPT = 24;
 
     /** Long enough for a lost SYN to be sent again. */
     private static final int CONNECT_MILLIS = 2500;
@@ -109,6 +109,12 @@ final class ObjectTransport implements AutoCloseable {
         /** The same way, but the body's last byte waits for the future that {@code pause} gives. */
         Transfer<Answer> sendSlowly(Supplier<HttpRequest> request, byte[] body, Supplier<CompletableFuture<?>> pause) {
             return send(prompt, request, body, pause);
+        }
+
+        /** A log's check, which must not wait behind uploads either. Unlike a heartbeat, it shows that a burst may come. */
+        Transfer<Answer> glance(Supplier<HttpRequest> request) {
+            bulk.forEach(ConnectionPool::expectRequests);
+            return sendPromptly(request, Answer.NO_BODY);
         }
 
         /** A request and its hedge have the same key, and so meet in one pool. */

@@ -39,6 +39,9 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  * S3 allows up to 5 GB.
  */
 final class S3Bucket implements Bucket {
+    /** A read of so little checks that an object is there, as a log does beside each write. */
+    private static final int GLANCE_BYTES = 16;
+
     private final StoreUrl url;
     private final Signer signer;
     private final ObjectTransport.Host host;
@@ -98,8 +101,9 @@ final class S3Bucket implements Bucket {
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
+        Supplier<HttpRequest> request = () -> object(GET, key, with("range", range, headers()));
         return read(
-                host.sendInBulk(range, () -> object(GET, key, with("range", range, headers())), NO_BODY),
+                length <= GLANCE_BYTES ? host.glance(request) : host.sendInBulk(range, request, NO_BODY),
                 answer -> answer.range(offset, length));
     }
 

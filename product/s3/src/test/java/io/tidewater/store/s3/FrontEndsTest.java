@@ -206,6 +206,20 @@ class FrontEndsTest {
     }
 
     @Test
+    void aLogsCheckTakesTheConnectionOfItsWritesAndALargerReadDoesNot() throws Exception {
+        CompletableFuture<Boolean> written = bucket.putIfAbsent("k", BODY);
+        HttpExchange write = arrived.take();
+        answer(write, 200);
+        written.join();
+
+        bucket.getRange("k", 0, 1000);
+        assertThat(arrived.take().getRemoteAddress()).isNotEqualTo(write.getRemoteAddress());
+
+        bucket.getRange("earlier", 0, 16);
+        assertThat(arrived.take().getRemoteAddress()).isEqualTo(write.getRemoteAddress());
+    }
+
+    @Test
     void aCertificateForAnotherNameIsRefused() {
         assertThatThrownBy(bucketAt("other.test").get("k")::join)
                 .hasMessageContainingAll("certificate is not accepted", "other.test");
