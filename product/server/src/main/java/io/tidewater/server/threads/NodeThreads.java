@@ -4,8 +4,10 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.time.ThreadScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +25,7 @@ public final class NodeThreads implements AutoCloseable {
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
 
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
-    private final Executor background = pool("background", Math.max(48, 4 * cores), Priority.NORMAL);
+    private final Executor background = warmFirst("background", Math.max(48, 4 * cores));
     private final Executor chores = pool("chore", cores, Priority.BELOW_PASSES);
     private final Executor commits = pool("commit", cores, Priority.NORMAL);
     private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
@@ -104,7 +106,22 @@ public final class NodeThreads implements AutoCloseable {
         return pool(name, size, priority::applyToThisThread);
     }
 
+    /**
+     * A pool wakes the thread that has slept longest, whose stack and buffers have left the processor's caches. So a few threads,
+     * of which the last to sleep is woken, stand in front of the rest.
+     */
+    private Executor warmFirst(String name, int size) {
+        Executor rest = pool(name, size - cores, Priority.NORMAL);
+        ThreadPoolExecutor first = pool(name, cores, Priority.NORMAL::applyToThisThread, new SynchronousQueue<>());
+        first.setRejectedExecutionHandler((task, _) -> rest.execute(task));
+        return first;
+    }
+
     private Executor pool(String name, int size, Runnable onStart) {
+        return pool(name, size, onStart, new LinkedBlockingQueue<>());
+    }
+
+    private ThreadPoolExecutor pool(String name, int size, Runnable onStart, BlockingQueue<Runnable> queue) {
         ThreadFactory named = Thread.ofPlatform()
                 .name(name + "-", 0)
                 .daemon()
@@ -115,7 +132,7 @@ public final class NodeThreads implements AutoCloseable {
                 size,
                 0,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
+                queue,
                 task -> named.newThread(() -> {
                     onStart.run();
                     task.run();
