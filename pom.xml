@@ -25,6 +25,7 @@
     <module>product/cluster</module>
     <module>product/bench</module>
     <module>product/cli</module>
+    <module>connectors/kafka</module>
     <module>proof/scenarios</module>
   </modules>
 

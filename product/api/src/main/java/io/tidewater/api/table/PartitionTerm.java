@@ -6,6 +6,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,14 @@ public record PartitionTerm(int fieldId, String transform) {
     private static final Pattern CALL = Pattern.compile("(\\w+)\\s*(?:\\[(\\d{1,9})])?\\s*\\((.*)\\)");
     private static final Pattern NUMBER_FIRST = Pattern.compile("(\\d{1,9})\\s*,(.+)");
     private static final Pattern NUMBER_LAST = Pattern.compile("(.+),\\s*(\\d{1,9})");
+
+    /** A comma that is not inside a transform's parentheses, as the one in {@code bucket(16, id)} is. */
+    private static final String BETWEEN_TERMS = "\\s*,\\s*(?![^(]*\\))";
+
+    /** The terms of a list such as {@code day(at), bucket(16, id)}. */
+    public static List<String> split(String list) {
+        return List.of(list.strip().split(BETWEEN_TERMS));
+    }
 
     /** Whether the transform suits the column's type is not checked here. */
     public static PartitionTerm parse(String text, Schema schema) {

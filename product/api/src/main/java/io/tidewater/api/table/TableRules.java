@@ -65,7 +65,7 @@ public record TableRules(
         return new TableRules(revision, partitionings, allowed, gainsColumns, retention, sorting);
     }
 
-    TableRules withGainsColumns(boolean other) {
+    public TableRules withGainsColumns(boolean other) {
         return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting);
     }
 

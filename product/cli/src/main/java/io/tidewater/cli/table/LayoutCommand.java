@@ -1,6 +1,7 @@
 package io.tidewater.cli.table;
 
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.api.table.TableName;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
@@ -14,9 +15,6 @@ import picocli.CommandLine.Parameters;
 
 /** A change to how a table's rows lie in its files. */
 abstract sealed class LayoutCommand extends ClientAction {
-    /** A comma that is not inside a transform's parentheses, as the one in {@code bucket(16, id)} is. */
-    private static final String BETWEEN_TERMS = "\\s*,\\s*(?![^(]*\\))";
-
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
     private TableName table;
 
@@ -30,7 +28,7 @@ abstract sealed class LayoutCommand extends ClientAction {
 
     static List<String> termsIn(List<String> lists) {
         return lists.stream()
-                .flatMap(list -> List.of(list.strip().split(BETWEEN_TERMS)).stream())
+                .flatMap(list -> PartitionTerm.split(list).stream())
                 .toList();
     }
 

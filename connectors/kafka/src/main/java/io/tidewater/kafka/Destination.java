@@ -1,0 +1,130 @@
+package io.tidewater.kafka;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableRules;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.AsyncTidewater;
+import io.tidewater.client.stream.StreamOptions;
+import io.tidewater.client.stream.StreamWriter;
+import io.tidewater.client.table.Tables;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gets writers that fit some rows, by creating tables and adding columns where that is allowed. It never blocks. */
+record Destination(AsyncTidewater client, SinkSettings settings) {
+    private static final Logger LOG = LoggerFactory.getLogger(Destination.class);
+
+    /** The task bounds what all its writers hold together. */
+    private static final StreamOptions OPTIONS = StreamOptions.defaults().withBufferBytes(Long.MAX_VALUE);
+
+    /** Fails with a {@link BadRowException} if it is these rows' own fault that they have no table. */
+    CompletableFuture<StreamWriter> open(TableName table, String stream, List<Row> rows) {
+        return client.tables()
+                .describe(table)
+                .exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_TABLE, () -> create(table, rows)))
+                .thenCompose(found -> client.streams().open(found.definition(), stream, OPTIONS));
+    }
+
+    private CompletableFuture<Reply.Table> create(TableName table, List<Row> rows) {
+        if (!settings.creates()) {
+            String message = "there is no table " + table + ": create it, or set " + SinkSettings.CREATE + " to true";
+            throw settings.routing().goesByValue()
+                    ? new BadRowException(message)
+                    : new TidewaterException(ErrorCode.NO_SUCH_TABLE, message);
+        }
+        Schema columns = newColumns(rows, new Schema(List.of()), Destination::isWithinLimit)
+                .orElseThrow(
+                        () -> new BadRowException("table " + table + " cannot be created from this record's fields"));
+        TableRules gaining = TableRules.NONE.withGainsColumns(true);
+        var call = new Call.CreateTable(
+                table, UUID.randomUUID().toString(), columns, settings.tablets(), settings.partitionBy(), gaining);
+        return client.tables()
+                .unlessItExists(table, () -> client.router().call(call))
+                .thenApply(Tables.Creation::table);
+    }
+
+    /** Gives a writer that carries on from this one in the table's newest schema, with the rows' new columns if it gains them. */
+    CompletableFuture<StreamWriter> refit(StreamWriter writer, List<Row> rows) {
+        return client.tables()
+                .describe(writer.table().name())
+                .thenApply(Reply.Table::definition)
+                .thenCompose(table ->
+                        inNewestSchema(writer, table).thenCompose(newest -> bringColumns(newest, table, rows)));
+    }
+
+    private CompletableFuture<StreamWriter> inNewestSchema(StreamWriter old, TableDefinition table) {
+        if (!table.id().equals(old.table().id())) {
+            throw new TidewaterException(ErrorCode.NO_SUCH_TABLE, "table " + table.name() + " was dropped");
+        }
+        if (table.schemaId() == old.table().schemaId()) {
+            return CompletableFuture.completedFuture(old);
+        }
+        return old.flush()
+                .thenCompose(stored -> client.streams().open(table, old.name(), OPTIONS))
+                .thenApply(next -> {
+                    if (!Objects.equals(next.cursor(), old.cursor())) {
+                        throw new TidewaterException(
+                                ErrorCode.STREAM_FENCED, "another task has written to " + old.name());
+                    }
+                    return next;
+                });
+    }
+
+    private static CompletableFuture<StreamWriter> bringColumns(
+            StreamWriter writer, TableDefinition table, List<Row> rows) {
+        Optional<Schema> columns = table.rules().gainsColumns()
+                ? newColumns(rows, table.schema(), own -> canGain(table, own))
+                : Optional.empty();
+        if (columns.isEmpty()) {
+            return CompletableFuture.completedFuture(writer);
+        }
+        return writer.bringColumns(columns.get()).handle((schema, thrown) -> {
+            if (thrown != null) {
+                TidewaterException refusal = TidewaterException.from(thrown);
+                if (refusal.code() != ErrorCode.LIMIT_EXCEEDED && refusal.code() != ErrorCode.BAD_ROWS) {
+                    throw refusal;
+                }
+                LOG.warn("Records with new fields will be refused: {}", refusal.getMessage());
+            }
+            return writer;
+        });
+    }
+
+    /** A row whose own columns would be refused has no say, or it would take the others with it. */
+    private static Optional<Schema> newColumns(List<Row> rows, Schema known, Predicate<Schema> allowed) {
+        return Row.newColumns(
+                rows.stream()
+                        .filter(row -> Row.newColumns(List.of(row), known)
+                                .filter(allowed)
+                                .isPresent())
+                        .toList(),
+                known);
+    }
+
+    private static boolean canGain(TableDefinition table, Schema columns) {
+        try {
+            return isWithinLimit(table.history().with(columns))
+                    && columns.names().stream().noneMatch(table.partitionFields()::containsValue);
+        } catch (TidewaterException formerName) {
+            return false;
+        }
+    }
+
+    private static boolean isWithinLimit(Schema schema) {
+        return schema.allFields().count() <= Limits.MAX_GAINED_COLUMNS;
+    }
+}

@@ -1,0 +1,166 @@
+package io.tidewater.kafka;
+
+import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
+import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
+import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
+import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.client.Tidewater;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigException;
+
+/** A connector's settings. */
+final class SinkSettings extends AbstractConfig {
+    static final String URL = "tidewater.url";
+    static final String TOKEN = "tidewater.token";
+    static final String KAFKA = "tidewater.kafka.";
+    static final String BROKERS = KAFKA + "bootstrap.servers";
+    static final String TABLE = "tidewater.table";
+    static final String CREATE = "tidewater.create";
+    private static final String CA_FILE = "tidewater.ca.file";
+    private static final String PARTITION_BY = "tidewater.create.partition.by";
+    private static final String TABLETS = "tidewater.create.tablets";
+    private static final String FLUSH_MILLIS = "tidewater.flush.ms";
+
+    SinkSettings(Map<String, String> given) {
+        super(definition(), given, false);
+    }
+
+    static ConfigDef definition() {
+        return new ConfigDef()
+                .define(
+                        URL,
+                        ConfigDef.Type.STRING,
+                        NO_DEFAULT_VALUE,
+                        readBy(Tidewater::builder),
+                        HIGH,
+                        "Any of the nodes, separated by commas.")
+                .define(
+                        BROKERS,
+                        ConfigDef.Type.STRING,
+                        NO_DEFAULT_VALUE,
+                        new ConfigDef.NonEmptyString(),
+                        HIGH,
+                        "The brokers that hold the topics, which are asked for the topics' ids. Any other setting of an admin client takes the same prefix.")
+                .define(
+                        TABLE,
+                        ConfigDef.Type.STRING,
+                        "${topic}",
+                        readBy(Routing::new),
+                        HIGH,
+                        "A record's table, as namespace.name. It may hold ${topic} and ${value.FIELD}.")
+                .define(
+                        TOKEN,
+                        ConfigDef.Type.PASSWORD,
+                        "",
+                        MEDIUM,
+                        "A token with the write role, or admin to create tables.")
+                .define(
+                        CA_FILE,
+                        ConfigDef.Type.STRING,
+                        "",
+                        SinkSettings::requireFile,
+                        MEDIUM,
+                        "PEM certificates to trust in place of the JDK's.")
+                .define(
+                        CREATE,
+                        ConfigDef.Type.BOOLEAN,
+                        false,
+                        MEDIUM,
+                        "Creates missing tables, which then gain new fields as columns.")
+                .define(
+                        PARTITION_BY,
+                        ConfigDef.Type.STRING,
+                        "",
+                        LOW,
+                        "How created tables are partitioned, such as day(at).")
+                .define(
+                        TABLETS,
+                        ConfigDef.Type.INT,
+                        1,
+                        Range.between(1, Limits.MAX_TABLETS_PER_TABLE),
+                        LOW,
+                        "The tablets of a created table.")
+                .define(
+                        FLUSH_MILLIS,
+                        ConfigDef.Type.INT,
+                        1_000,
+                        Range.atLeast(1),
+                        LOW,
+                        "How long rows are gathered before they are sent.");
+    }
+
+    private static ConfigDef.Validator readBy(Consumer<String> reader) {
+        return (key, value) -> {
+            if (value == null || value.toString().isBlank()) {
+                throw new ConfigException(key + " needs a value");
+            }
+            try {
+                reader.accept(value.toString());
+            } catch (TidewaterException e) {
+                throw new ConfigException(key, value, e.getMessage());
+            }
+        };
+    }
+
+    private static void requireFile(String key, Object value) {
+        if (value instanceof String file && !file.isEmpty() && !Files.isReadable(Path.of(file))) {
+            throw new ConfigException(key, value, "the worker cannot read that file");
+        }
+    }
+
+    /** It never takes the worker's own token, which whoever submits a connector could then have sent to any address. */
+    Tidewater.Builder client() {
+        String token = getPassword(TOKEN) == null ? "" : getPassword(TOKEN).value();
+        return Tidewater.builder(getString(URL))
+                .token(token.isEmpty() ? null : token)
+                .caFile(text(CA_FILE).isEmpty() ? null : Path.of(text(CA_FILE)))
+                .abandonWritersAtEnd();
+    }
+
+    Map<String, Object> kafka() {
+        return originalsWithPrefix(KAFKA);
+    }
+
+    String connector() {
+        return String.valueOf(originals().get("name"));
+    }
+
+    boolean toleratesErrors() {
+        return String.valueOf(originals().get("errors.tolerance")).strip().equalsIgnoreCase("all");
+    }
+
+    Routing routing() {
+        return new Routing(getString(TABLE));
+    }
+
+    boolean creates() {
+        return getBoolean(CREATE);
+    }
+
+    List<String> partitionBy() {
+        return text(PARTITION_BY).isEmpty() ? List.of() : PartitionTerm.split(text(PARTITION_BY));
+    }
+
+    int tablets() {
+        return getInt(TABLETS);
+    }
+
+    int flushMillis() {
+        return getInt(FLUSH_MILLIS);
+    }
+
+    private String text(String key) {
+        return getString(key) == null ? "" : getString(key);
+    }
+}

@@ -1,0 +1,133 @@
+package io.tidewater.kafka;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.client.stream.StreamWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One partition's rows for one table. They have a stream, whose cursor is the Kafka offset after the last record that it has dealt with. */
+final class TableFeed {
+    private static final Logger LOG = LoggerFactory.getLogger(TableFeed.class);
+
+    private static final int BATCH_BYTES = 1 << 20;
+
+    /** It fits beside a batch that is almost full, with room for the encoding. */
+    private static final int MOST_ROW_BYTES = Limits.MAX_BATCH_BYTES - 2 * BATCH_BYTES;
+
+    private record Batch(RowBatch rows, long cursor) {}
+
+    private final Destination destination;
+    private final DeadLetters deadLetters;
+    private final List<Batch> unsent = new ArrayList<>();
+    private StreamWriter writer;
+    private @Nullable CompletableFuture<StreamWriter> refitting;
+    private RowBatchBuilder builder;
+    private long builderBytes;
+    private long nextOffset;
+    private long cutAtOffset;
+
+    TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters) {
+        this.writer = writer;
+        this.destination = destination;
+        this.deadLetters = deadLetters;
+        builder = RowBatch.builder(writer.schema());
+        String cursor = writer.cursor();
+        if (cursor != null) {
+            LOG.info(
+                    "{} has {} before offset {}, and takes nothing earlier",
+                    writer.table().name(),
+                    writer.name(),
+                    cursor);
+            nextOffset = Long.parseLong(cursor);
+            cutAtOffset = nextOffset;
+        }
+    }
+
+    /** Takes the rows that it has not had before, and says how many bytes they added. */
+    long add(List<Row> rows) {
+        finishRefit();
+        long bytes = 0;
+        boolean refitted = false;
+        for (int i = 0; i < rows.size(); i++) {
+            Row row = rows.get(i);
+            if (row.offset() < nextOffset) {
+                continue;
+            }
+            Optional<BadRowException> misfit = tryToAdd(row);
+            // One look at the table is enough, since all these rows were written before it.
+            if (misfit.isPresent() && !refitted) {
+                refitted = true;
+                refitting = destination.refit(writer, rows.subList(i, rows.size()));
+                finishRefit();
+                misfit = tryToAdd(row);
+            }
+            long rowBytes = builder.sizeBytes() - builderBytes;
+            if (rowBytes > MOST_ROW_BYTES) {
+                RowBatch all = builder.build();
+                cut(all.slice(0, all.rowCount() - 1));
+                misfit = Optional.of(
+                        new BadRowException("it takes " + rowBytes + " bytes, and the limit is " + MOST_ROW_BYTES));
+            } else {
+                builderBytes += rowBytes;
+                bytes += rowBytes;
+            }
+            misfit.ifPresent(why -> deadLetters.report(row.record(), why));
+            nextOffset = row.offset() + 1;
+            if (builderBytes >= BATCH_BYTES) {
+                cut(builder.build());
+            }
+        }
+        return bytes;
+    }
+
+    private Optional<BadRowException> tryToAdd(Row row) {
+        try {
+            builder.addRow(row.values());
+            return Optional.empty();
+        } catch (BadRowException bad) {
+            return Optional.of(bad.atRow(-1));
+        }
+    }
+
+    private void finishRefit() {
+        if (refitting != null) {
+            writer = Waits.await(refitting, "Tidewater");
+            refitting = null;
+            if (!writer.schema().equals(builder.schema())) {
+                cut(builder.build());
+                builder = RowBatch.builder(writer.schema());
+            }
+        }
+    }
+
+    private void cut(RowBatch rows) {
+        if (nextOffset > cutAtOffset) {
+            unsent.add(new Batch(rows, nextOffset));
+        }
+        cutAtOffset = nextOffset;
+        builderBytes = 0;
+    }
+
+    /** The future completes once every row so far is stored. */
+    CompletableFuture<Long> send() {
+        finishRefit();
+        cut(builder.build());
+        while (!unsent.isEmpty()) {
+            writer.append(unsent.get(0).rows(), Long.toString(unsent.get(0).cursor()));
+            unsent.remove(0);
+        }
+        return writer.flush();
+    }
+
+    void abandon() {
+        writer.abandon();
+    }
+}

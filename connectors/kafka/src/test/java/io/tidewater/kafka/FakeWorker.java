@@ -1,0 +1,126 @@
+package io.tidewater.kafka;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+
+/** Drives a sink as Connect does, but one step at a time. */
+final class FakeWorker implements SinkTaskContext {
+    final List<String> deadLetters = new ArrayList<>();
+    final List<Long> rewinds = new ArrayList<>();
+    CompletableFuture<Void> deadLetterWrite = CompletableFuture.completedFuture(null);
+
+    private final FakeTopic topic;
+    private final boolean hasDeadLetters;
+    private final Sink sink;
+    private long position;
+    private Long rewind;
+
+    FakeWorker(FakeTopic topic, Map<String, String> given) {
+        this.topic = topic;
+        hasDeadLetters = given.containsKey("errors.deadletterqueue.topic.name");
+        position = topic.committed;
+        var settings = new SinkSettings(given);
+        sink = new Sink(settings, this, settings.client().connectTimeout(null).build(), topic);
+        sink.assign(assignment());
+    }
+
+    FakeWorker poll() {
+        return pollBefore(Long.MAX_VALUE);
+    }
+
+    FakeWorker pollBefore(long end) {
+        position = rewind == null ? position : rewind;
+        rewind = null;
+        List<SinkRecord> records = List.copyOf(
+                topic.records.subMap(position, Math.max(position, end)).values());
+        while (!takes(records)) {
+            Thread.onSpinWait();
+        }
+        position = records.isEmpty() ? position : records.getLast().kafkaOffset() + 1;
+        return this;
+    }
+
+    private boolean takes(List<SinkRecord> records) {
+        try {
+            sink.put(records);
+            return true;
+        } catch (RetriableException slow) {
+            return false;
+        }
+    }
+
+    /** Tries until the sink gives an offset or fails, so a slow node changes nothing. */
+    FakeWorker commit() {
+        while (true) {
+            var safe = sink.flush(Map.of(topic.partition, new OffsetAndMetadata(position)));
+            if (!safe.isEmpty()) {
+                topic.committed = safe.get(topic.partition).offset();
+                return this;
+            }
+            pollBefore(0);
+        }
+    }
+
+    FakeWorker catchUp() {
+        do {
+            poll().commit();
+        } while (topic.committed != topic.end);
+        return this;
+    }
+
+    void kill() {
+        sink.close();
+    }
+
+    @Override
+    public ErrantRecordReporter errantRecordReporter() {
+        return !hasDeadLetters
+                ? null
+                : (_, why) -> {
+                    deadLetters.add(why.getMessage());
+                    return deadLetterWrite;
+                };
+    }
+
+    @Override
+    public void offset(TopicPartition partition, long offset) {
+        rewind = offset;
+        rewinds.add(offset);
+    }
+
+    @Override
+    public void offset(Map<TopicPartition, Long> offsets) {
+        offsets.forEach(this::offset);
+    }
+
+    @Override
+    public Set<TopicPartition> assignment() {
+        return Set.of(topic.partition);
+    }
+
+    @Override
+    public Map<String, String> configs() {
+        return Map.of();
+    }
+
+    @Override
+    public void timeout(long millis) {}
+
+    @Override
+    public void pause(TopicPartition... partitions) {}
+
+    @Override
+    public void resume(TopicPartition... partitions) {}
+
+    @Override
+    public void requestCommit() {}
+}

@@ -1,0 +1,379 @@
+package io.tidewater.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.schema.Type;
+import io.tidewater.blob.BlobServer;
+import io.tidewater.blob.Profile;
+import io.tidewater.client.Tidewater;
+import io.tidewater.server.NodeServer;
+import io.tidewater.server.settings.ServerSettings;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.apache.kafka.connect.data.Date;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
+import org.apache.kafka.connect.data.Timestamp;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The sink over a real node, with Connect's part played step by step. Rows are sent only at a commit, so no race is left to chance. */
+@Timeout(300)
+class SinkTest {
+    private static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name=bad";
+
+    private static BlobServer blob;
+    private static NodeServer node;
+    private static Tidewater client;
+    private static int namespaces;
+
+    private final String namespace = "n" + namespaces++;
+    private final String table = namespace + ".clicks";
+    private final String byKind = "tidewater.table=" + namespace + ".${value.kind}";
+    private final FakeTopic topic = new FakeTopic();
+    private final List<FakeWorker> workers = new ArrayList<>();
+
+    @BeforeAll
+    static void startNode(@TempDir Path dir) throws IOException {
+        System.setProperty("aws.accessKeyId", "acceptance");
+        System.setProperty("aws.secretAccessKey", "not-a-secret");
+        blob = BlobServer.start(
+                dir.resolve("blob"), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Profile.NONE, null);
+        var flags = Map.of(
+                "store", "s3://lake/kafka",
+                "endpoint", blob.endpoint().toString(),
+                "listen", "127.0.0.1:0",
+                "dir", dir.resolve("node").toString(),
+                "shards", "1",
+                "shards-per-node", "0",
+                "gather", "5ms");
+        node = NodeServer.start(ServerSettings.resolve(flags, Map.of()));
+        client = Tidewater.builder(node.address()).connectTimeout(null).build();
+    }
+
+    @AfterAll
+    static void stopNode() throws IOException {
+        client.close();
+        node.close();
+        blob.close();
+    }
+
+    @AfterEach
+    void killWorkers() {
+        workers.forEach(FakeWorker::kill);
+    }
+
+    @Test
+    void recordsThatAreReadAgainAreStoredOnceThoughCompactionHasLeftGaps() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        topic.write(null);
+        topic.writeIds(5, 8);
+        topic.records.keySet().removeAll(List.of(1L, 4L, 6L));
+        topic.committed = 0;
+
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 1L, 2L, 3L, 4L, 6L, 7L);
+    }
+
+    @Test
+    void aZombieStoresNothingThatItHeldAndCommitsNoOffsetForIt() {
+        topic.writeIds(0, 3);
+        FakeWorker zombie = worker().poll();
+        topic.writeIds(3, 5);
+        worker().catchUp();
+
+        zombie.commit();
+
+        assertThat(topic.committed).isZero();
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void aTaskThatAZombieHasFencedReadsAgainFromWhatItHadStored() {
+        FakeWorker zombie = worker();
+        topic.writeIds(0, 2);
+        FakeWorker owner = worker().catchUp();
+        topic.writeIds(2, 8);
+        owner.poll();
+        zombie.pollBefore(5).commit();
+
+        owner.commit().poll().commit();
+        assertThat(topic.committed).as("before Connect has gone back").isEqualTo(2);
+        owner.catchUp();
+
+        assertThat(owner.rewinds).containsExactly(2L);
+        assertThat(ids(table)).isEqualTo(upTo(8));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "5, true", "9, true", "3, false", "9, false"})
+    void aTopicThatIsMadeAgainIsStoredWhole(int length, boolean whileRunning) {
+        topic.writeIds(0, 5);
+        FakeWorker first = worker().catchUp();
+        topic.makeAgain();
+        topic.writeIds(5, 5L + length);
+
+        (whileRunning ? first : worker()).catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(5 + length));
+    }
+
+    @Test
+    void brokersThatLackTheTopicFailTheTask() {
+        topic.known = false;
+        topic.writeIds(0, 1);
+
+        assertThatThrownBy(worker()::catchUp).hasMessageContaining("have no topic clicks");
+    }
+
+    @Test
+    void aDroppedTableFailsTheTaskAndIsFilledAgainAfterAReset() {
+        topic.writeIds(0, 2);
+        FakeWorker first = worker().catchUp();
+        client.dropTable(table);
+        topic.writeIds(2, 3);
+        assertThatThrownBy(first::catchUp).hasMessageContaining(table);
+        assertThat(topic.committed).isEqualTo(2);
+        assertThatThrownBy(worker("tidewater.create=false")::catchUp)
+                .hasMessageContaining("set tidewater.create to true");
+
+        topic.committed = 0;
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @Test
+    void aFieldNamesTheTableAndRecordsWithoutOneAreDeadLetters() {
+        client.createTable(namespace + ".a", "id long, kind string");
+        client.createTable(namespace + ".b_c", "id long, kind string");
+        List.of("a", "b.c", "no/name", "missing", "a")
+                .forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+        topic.write(Map.of("id", 5));
+        topic.write("text");
+
+        FakeWorker worker =
+                worker(byKind, "tidewater.create=false", DEAD_LETTERS).catchUp();
+
+        assertThat(ids(namespace + ".a")).containsExactly(0L, 4L);
+        assertThat(ids(namespace + ".b_c")).containsExactly(1L);
+        assertThat(worker.deadLetters)
+                .hasSize(4)
+                .asString()
+                .contains("is not a table name", "there is no table", "to name its table", "gave a String");
+    }
+
+    @Test
+    void aBadRecordStopsEveryTaskUntilItIsTolerated() {
+        client.createTable(table, "id long");
+        topic.writeIds(0, 1);
+        topic.write(Map.of("id", "x"));
+        topic.writeIds(1, 2);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            FakeWorker strict = worker();
+            assertThatThrownBy(strict::poll).hasMessageContainingAll("offset 1 of clicks-0", "column \"id\"");
+            strict.commit();
+        }
+        worker("errors.tolerance=all").catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(2));
+    }
+
+    @Test
+    void noCursorPassesARecordBeforeItsDeadLetterIsWritten() {
+        client.createTable(table, "id long");
+        topic.write(Map.of("id", "x"));
+        topic.writeIds(0, 2);
+        FakeWorker first = worker(DEAD_LETTERS);
+        first.deadLetterWrite = CompletableFuture.failedFuture(new IllegalStateException("the topic is full"));
+        assertThatThrownBy(first::catchUp).hasMessage("the topic is full");
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).hasSize(1);
+        assertThat(ids(table)).isEqualTo(upTo(2));
+    }
+
+    @Test
+    void aPollMayBeLargerThanABatchButARecordMayNot() {
+        String page = "x".repeat(900_000);
+        upTo(40).forEach(id -> topic.write(Map.of("id", id, "page", page)));
+        topic.write(Map.of("id", 40));
+        topic.write(Map.of("id", -1, "page", page.repeat(40)));
+        topic.write(Map.of("id", 41));
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
+                .singleElement()
+                .asString()
+                .contains("offset 41", "the limit is");
+        assertThat(ids(table)).isEqualTo(upTo(42));
+    }
+
+    @Test
+    void newFieldsBecomeColumnsWhateverOtherRecordsBring() {
+        topic.write(Map.of("id", 0, "fax", "1"));
+        FakeWorker worker = worker(DEAD_LETTERS).poll();
+        client.dropColumn(table, "fax");
+        topic.write(upTo(2_000).stream().collect(Collectors.toMap(n -> "c" + n, n -> n)));
+        topic.write(Map.of("id", -1, "fax", "2"));
+        topic.write(Map.of("id", 1, "price", 10));
+        topic.write(Map.of("id", 2, "price", 10.5));
+
+        worker.catchUp();
+
+        assertThat(client.describeTable(table).schema()).hasToString("id long, price double");
+        assertThat(ids(table)).isEqualTo(upTo(3));
+        assertThat(worker.deadLetters).hasSize(2);
+    }
+
+    @Test
+    void aRunningTaskFollowsAnAdminsChanges() {
+        client.createTable(table, "id long, n int, tag string");
+        topic.write(Map.of("id", 0));
+        topic.write(Map.of("id", -1, "url", "/"));
+        FakeWorker worker = worker(DEAD_LETTERS).poll();
+        client.addColumn(table, "url", Type.STRING);
+        client.widenColumn(table, "n", Type.LONG);
+        topic.write(Map.of("id", 1, "url", "/", "n", 1L << 40));
+        worker.catchUp();
+        client.dropColumn(table, "tag");
+        client.addColumn(table, "tag", Type.STRING);
+        topic.write(Map.of("id", 2, "tag", "new"));
+
+        worker.catchUp();
+
+        assertThat(worker.deadLetters).singleElement().asString().contains("offset 1", "no such column");
+        assertThat(ids(table)).isEqualTo(upTo(3));
+        assertThat(client.scan(table).readAll().rows()).anyMatch(row -> "new".equals(row.get("tag")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStructGivesItsOwnTypes(boolean toATableThatExists) {
+        if (toATableThatExists) {
+            client.createTable(table, "n int");
+            client.gainColumns(table, true);
+        }
+        Schema item = SchemaBuilder.struct().field("price", Decimal.schema(2)).build();
+        Schema schema = SchemaBuilder.struct()
+                .field("n", Schema.INT8_SCHEMA)
+                .field("at", Timestamp.SCHEMA)
+                .field("day", Date.SCHEMA)
+                .field("time", Time.SCHEMA)
+                .field("bytes", Schema.BYTES_SCHEMA)
+                .field("items", SchemaBuilder.array(item))
+                .field("shares", SchemaBuilder.map(Schema.STRING_SCHEMA, Schema.FLOAT32_SCHEMA))
+                .field("flag", SchemaBuilder.bool().optional().defaultValue(true))
+                .build();
+        topic.write(new Struct(schema)
+                .put("n", (byte) 1)
+                .put("at", Timestamp.toLogical(Timestamp.SCHEMA, 1_234))
+                .put("day", Date.toLogical(Date.SCHEMA, -1))
+                .put("time", Time.toLogical(Time.SCHEMA, 3_600_001))
+                .put("bytes", ByteBuffer.wrap(new byte[] {1, 2, 3}, 1, 2))
+                .put("items", List.of(new Struct(item).put("price", new BigDecimal("19.99"))))
+                .put("shares", Map.of("a", 0.5f)));
+
+        worker("tidewater.create.partition.by=day(at), bucket(4, n)", "tidewater.create.tablets=2")
+                .catchUp();
+
+        var definition = client.describeTable(table);
+        assertThat(definition.schema())
+                .hasToString("n int, at timestamptz, day date, time string, bytes binary,"
+                        + " items list<struct<price decimal(38,2)>>, shares map<string, float>, flag boolean");
+        assertThat(definition.partitionBy()).hasSize(toATableThatExists ? 0 : 2);
+        assertThat(definition.tablets()).isEqualTo(toATableThatExists ? 1 : 2);
+        assertThat(client.scan(table).readAll().row(0).values())
+                .containsExactly(
+                        1,
+                        Instant.ofEpochMilli(1_234),
+                        LocalDate.of(1969, 12, 31),
+                        "01:00:00.001",
+                        new byte[] {2, 3},
+                        List.of(Map.of("price", new BigDecimal("19.99"))),
+                        Map.of("a", 0.5f),
+                        null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "tidewater.url, ftp://127.0.0.1, is not a node's URL",
+        "tidewater.url, '', needs a value",
+        "tidewater.table, clicks, write namespace.name",
+        "tidewater.table, web.${topik}, write namespace.name",
+        "tidewater.tabel, web.clicks, there is no setting",
+        "tidewater.ca.file, no-such-file, cannot read",
+        "tidewater.flush.ms, 0, at least 1",
+        "tidewater.kafka.bootstrap.servers, no-port, Invalid url"
+    })
+    void aWrongSettingIsRefusedByName(String key, String value, String why) {
+        var checked = new TidewaterSinkConnector().validate(settings(key + "=" + value));
+
+        assertThat(checked.configValues())
+                .filteredOn(each -> each.name().equals(key))
+                .singleElement()
+                .satisfies(each -> assertThat(each.errorMessages().toString()).contains(why));
+    }
+
+    private FakeWorker worker(String... own) {
+        workers.add(new FakeWorker(topic, settings(own)));
+        return workers.getLast();
+    }
+
+    private Map<String, String> settings(String... own) {
+        var settings = new HashMap<>(Map.of(
+                "name",
+                "web",
+                "tidewater.url",
+                node.address(),
+                "tidewater.kafka.bootstrap.servers",
+                "unused",
+                "tidewater.table",
+                namespace + ".${topic}",
+                "tidewater.flush.ms",
+                "1000000000",
+                "tidewater.create",
+                "true"));
+        for (String setting : own) {
+            String[] parts = setting.split("=", 2);
+            settings.put(parts[0], parts[1]);
+        }
+        return settings;
+    }
+
+    private static List<Long> ids(String table) {
+        return client.scan(table).readAll().rows().stream()
+                .map(row -> (Long) row.get("id"))
+                .sorted()
+                .toList();
+    }
+
+    private static List<Long> upTo(int end) {
+        return LongStream.range(0, end).boxed().toList();
+    }
+}

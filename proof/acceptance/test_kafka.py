@@ -1,0 +1,178 @@
+"""The recipe of docs/kafka.md stores each record once, whatever happens to workers, nodes, offsets and the topic."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import tidewater
+import trustme
+from tidewater import TidewaterError
+
+from conftest import running
+from harness import CLEAN_ENV, ROOT, DevCluster, wait_until
+from kafka_cluster import Kafka, ask_worker
+
+TOKEN = "admin-0123456789abcdef"
+PARTITIONS = 4
+
+
+@pytest.fixture
+def kafka(tmp_path: Path) -> Iterator[Kafka]:
+    yield from running(Kafka(tmp_path / "kafka"))
+
+
+@pytest.fixture
+def secured(tmp_path: Path) -> Iterator[DevCluster]:
+    authority = trustme.CA()
+    issued = authority.issue_cert("127.0.0.1")
+    files = {
+        "tls-ca": authority.cert_pem.bytes(),
+        "tls-cert": issued.cert_chain_pems[0].bytes(),
+        "tls-key": issued.private_key_pem.bytes(),
+        "tokens-file": f"node * node-0123456789abcdef\nadmin * {TOKEN}\n".encode(),
+    }
+    for name, content in files.items():
+        (tmp_path / name).write_bytes(content)
+    cluster = DevCluster(tmp_path / "dev", *(f"{name}={tmp_path / name}" for name in files))
+    cluster.flags = ["--nodes", 1]
+    yield from running(cluster)
+
+
+class Clicks:
+    """Writes numbered clicks, with a tombstone and three kinds of bad record among them, and knows what must come of them."""
+
+    def __init__(self, kafka: Kafka, client: tidewater.Client):
+        self.kafka = kafka
+        self.client = client
+        self.sent = 0
+        self.has_table = False
+        self.bad: dict[str, str] = {}
+        self.create_topic()
+
+    def create_topic(self) -> None:
+        self.kafka.ask("create", "clicks", PARTITIONS)
+        self.ends: Counter[int] = Counter()
+
+    def send(self, count: int = 100, **more: object) -> None:
+        values: list[str | None] = [json.dumps({"id": self.sent + n, "url": "/", **more}) for n in range(count)]
+        # The first records decide the types.
+        if self.has_table:
+            bad = {f'{{"id": "x{self.sent}"}}': 'column "id"', f"[{self.sent}]": "a JSON object", f"<{self.sent}": ""}
+            values[count // 2 : count // 2] = [None, *bad]
+            self.bad |= bad
+        records = [(n % PARTITIONS, value) for n, value in enumerate(values)]
+        self.kafka.ask("send", "clicks", records)
+        self.ends.update(partition for partition, _ in records)
+        self.sent += count
+
+    def stored(self, below: int) -> int:
+        try:
+            return len(
+                set(self.client.scan("web.clicks", columns=["id"], where=f"id < {below}").to_arrow()["id"].to_pylist())
+            )
+        except TidewaterError as error:
+            assert error.code == "no_such_table", error
+            return 0
+
+    def flow(self) -> None:
+        """Writes until new clicks have come through every partition. Later ones are then still on their way."""
+        goal = self.sent + 100
+
+        def arrived() -> bool:
+            self.send()
+            time.sleep(0.5)
+            return self.stored(goal) == goal
+
+        wait_until(arrived, f"{goal} clicks")
+        self.has_table = True
+
+    def check(self, worker: str) -> None:
+        def committed() -> dict[int, int]:
+            offsets = ask_worker(worker, "GET", "/connectors/web/offsets")["offsets"]
+            time.sleep(0.5)
+            return {each["partition"]["kafka_partition"]: each["offset"]["kafka_offset"] for each in offsets}
+
+        wait_until(lambda: committed() == self.ends, "every offset to be committed")
+        assert sorted(self.client.scan("web.clicks").to_arrow()["id"].to_pylist()) == list(range(self.sent))
+
+
+def test_the_recipe_through_kills_rebalances_a_reset_and_a_new_topic(
+    secured: DevCluster, kafka: Kafka, tmp_path: Path
+) -> None:
+    install, submit = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/kafka.md").read_text(), re.DOTALL)
+    build, copy = install.splitlines()
+    assert build.removeprefix("mvn ") in (ROOT / "scripts/test").read_text(), "it runs that before any suite"
+    subprocess.run(["bash", "-c", copy.replace("/opt/kafka/plugins", str(kafka.plugins))], cwd=ROOT, check=True)
+    urls, authority = secured.env["TIDEWATER_URL"], tmp_path / "tls-ca"
+    worker = kafka.start_worker("first")
+
+    def submit_until(token: str, words: str) -> None:
+        access = f'{urls}", "tidewater.token": "{token}", "tidewater.ca.file": "{authority}'
+        command = submit.replace("127.0.0.1:8083", worker).replace("127.0.0.1:9092", kafka.address)
+        command = command.replace("http://127.0.0.1:7400", access)
+
+        def answered() -> bool:
+            done = subprocess.run(["bash", "-c", command], env=CLEAN_ENV, capture_output=True, text=True, check=False)
+            print(done.stdout)
+            return words in done.stdout
+
+        wait_until(answered, f"the worker to answer: {words}")
+
+    with tidewater.connect(urls, token=TOKEN, ca_file=str(authority)) as client:
+        clicks = Clicks(kafka, client)
+        submit_until("wrong-0123456789abcdef", "cannot use Tidewater")
+        submit_until(TOKEN, '"type":"sink"')
+        clicks.flow()
+        clicks.flow()
+
+        kafka.processes["first"].kill()
+        kafka.start_worker("second")
+        clicks.flow()
+
+        # It dies with batches unanswered, after so long that Connect has had to bring records again.
+        node = secured.pids()["node-0"]
+        os.kill(node, signal.SIGSTOP)
+        try:
+            clicks.send()
+            clicks.send(referrer="/home")
+            log = kafka.directory / "second.log"
+            wait_until(lambda: "RetriableException: still waiting for Tidewater" in log.read_text(), "a long wait")
+        finally:
+            os.kill(node, signal.SIGKILL)
+        clicks.flow()
+
+        worker = kafka.start_worker("third")
+        clicks.flow()
+
+        # It wakes as a zombie, with records in hand that its successor has stored.
+        clicks.send()
+        kafka.processes["second"].send_signal(signal.SIGSTOP)
+        clicks.flow()
+        kafka.processes["second"].send_signal(signal.SIGCONT)
+        clicks.flow()
+        clicks.check(worker)
+
+        for method, step in [("PUT", "stop"), ("DELETE", "offsets"), ("PUT", "resume")]:
+            ask_worker(worker, method, f"/connectors/web/{step}")
+        clicks.send(country="NZ")
+        clicks.check(worker)
+        assert client.scan("web.clicks", where="country = 'NZ'").to_arrow().num_rows == 100
+
+        kafka.ask("delete", "clicks")
+        clicks.create_topic()
+        clicks.send()
+        clicks.check(worker)
+
+    def all_are_dead_letters() -> bool:
+        letters = kafka.ask("dead-letters", "bad-clicks")
+        assert all(clicks.bad[value] in why for value, why in letters.items()), letters
+        return letters.keys() == clicks.bad.keys()
+
+    wait_until(all_are_dead_letters, "the dead letters")
