@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.schema.Schema;
@@ -27,6 +28,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @ExtendWith(SharedCluster.Resolver.class)
 class PostedRowsTest {
@@ -201,6 +204,34 @@ class PostedRowsTest {
                         .asInt())
                 .isEqualTo(500);
         assertThat(first.post(path, "{\"c1\":1}\n".repeat(20_000)).code()).isEqualTo("limit_exceeded");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A body is read before its key is looked up", withExceptions = MultipleFailuresError.class)
+    void aRepeatThatNamesARenamedColumnGetsTheSameAnswer() {
+        create("a long");
+        Http keyed = first.with("Idempotency-Key", "k");
+        keyed.post(path, "{\"a\": 1}").ok();
+        change("{'rename_column': 'a', 'to': 'b'}");
+        first.post(path, "{\"b\": 2}").ok();
+
+        Http.Response repeat = keyed.post(path, "{\"a\": 1}");
+
+        assertSoftly(fault -> fault.assertThat(repeat.status()).isEqualTo(200));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A widening changes the hashes of floats", withExceptions = MultipleFailuresError.class)
+    void aKeyThatIsReusedForOtherFloatsIsRefusedAfterAWidening() {
+        create("a float, b long");
+        Http keyed = first.with("Idempotency-Key", "k");
+        keyed.post(path, "{\"a\": 0.5}").ok();
+        change("{'widen_column': 'a', 'type': 'double'}");
+        first.post(path, "{\"b\": 2}").ok();
+
+        Http.Response other = keyed.post(path, "{\"a\": 7.5}");
+
+        assertSoftly(fault -> fault.assertThat(other.status()).isEqualTo(422));
     }
 
     private void create(String columns) {
