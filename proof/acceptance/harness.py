@@ -13,6 +13,7 @@ import time
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pyarrow as pa
 from pyiceberg.catalog.rest import RestCatalog
@@ -22,6 +23,8 @@ from ports import free_port
 
 ROOT = Path(__file__).resolve().parents[2]
 LAUNCHER = str(ROOT / "tidewater")
+VERSION = ElementTree.parse(ROOT / "pom.xml").findtext("{*}version")
+CLIENT_JAR = ROOT / f"product/client/target/tidewater-client-{VERSION}-shaded.jar"
 PATIENCE_S = 180
 
 MINIO = os.environ.get("MINIO_BINARY") or shutil.which("minio")

@@ -8,7 +8,7 @@ import tarfile
 import zipfile
 from pathlib import Path
 
-from harness import CLEAN_ENV, JDK_17, ROOT, SPARK_ENV, DevCluster, iceberg_jars
+from harness import CLEAN_ENV, CLIENT_JAR, JDK_17, LAUNCHER, ROOT, SPARK_ENV, VERSION, DevCluster, iceberg_jars
 
 SEPARATOR = "--- next step"
 
@@ -49,8 +49,7 @@ def test_the_tutorial(dev: DevCluster, tmp_path: Path) -> None:
 
 
 def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster, tmp_path: Path) -> None:
-    [jar] = (ROOT / "product/client/target").glob("tidewater-client-*-shaded.jar")
-    with zipfile.ZipFile(jar) as archive:
+    with zipfile.ZipFile(CLIENT_JAR) as archive:
         packages = {tuple(name.split("/")[:3]) for name in archive.namelist() if name.endswith(".class")}
     ours = {("io", "tidewater", package) for package in ("api", "protocol", "parquet", "client", "shaded")}
     # Native code finds zstd-jni's classes by name, so they cannot be relocated.
@@ -60,12 +59,22 @@ def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster,
     tools = Path(sys.prefix) / "bin"
 
     for _ in range(2):
-        run(JDK_17 / "bin/java", "-cp", jar, ROOT / "examples/Ingest.java", "web.clicks", cwd=tmp_path, env=env)
+        run(JDK_17 / "bin/java", "-cp", CLIENT_JAR, ROOT / "examples/Ingest.java", "web.clicks", cwd=tmp_path, env=env)
     submit = [tools / "spark-submit", "--master", "local[2]", "--jars", iceberg_jars()]
 
     assert "Spark read 100 rows" in run(
         *submit, ROOT / "examples/read_with_spark.py", "web.clicks", cwd=tmp_path, env=env
     )
+
+
+def test_every_package_has_the_version_of_the_root_pom() -> None:
+    python = (ROOT / "python/pyproject.toml").read_text()
+    openapi = (ROOT / "product/server/src/main/resources/io/tidewater/server/openapi.yaml").read_text()
+
+    assert run(LAUNCHER, "--version", cwd=ROOT, env={}) == f"tidewater {VERSION}\n"
+    assert f'\nversion = "{VERSION}"\n' in python
+    assert f"\n  version: {VERSION}\n" in openapi
+    assert CLIENT_JAR.name in (ROOT / "examples/README.md").read_text()
 
 
 def test_the_tarball_runs_the_demo(tmp_path: Path) -> None:

@@ -13,7 +13,18 @@ import tidewater
 import trustme
 from tidewater import TidewaterError
 
-from harness import JDK_17, ROOT, SPARK_ENV, Cluster, answers, free_port, iceberg_jars, store_variables, wait_until
+from harness import (
+    CLIENT_JAR,
+    JDK_17,
+    ROOT,
+    SPARK_ENV,
+    Cluster,
+    answers,
+    free_port,
+    iceberg_jars,
+    store_variables,
+    wait_until,
+)
 from test_examples import run
 
 TOKEN = "admin-0123456789abcdef"
@@ -70,7 +81,6 @@ def test_the_examples_need_only_the_variables(secured: Cluster, tmp_path: Path) 
         env = {"PYTHONPATH": str(ROOT / "python/src"), "REQUESTS_CA_BUNDLE": "", "CURL_CA_BUNDLE": ""}
         return run(*command, cwd=ROOT / "examples", env=secured.env | SPARK_ENV | env)
 
-    [jar] = (ROOT / "product/client/target").glob("tidewater-client-*-shaded.jar")
     trust = shutil.copyfile(JDK_17 / "lib/security/cacerts", tmp_path / "trust")
     keytool = [JDK_17 / "bin/keytool", "-importcert", "-noprompt", "-keystore", trust, "-storepass", "changeit"]
     example(*keytool, "-file", secured.env["TIDEWATER_CA_FILE"])
@@ -78,7 +88,7 @@ def test_the_examples_need_only_the_variables(secured: Cluster, tmp_path: Path) 
     spark += ["--driver-java-options", f"-Djavax.net.ssl.trustStore={trust}"]
     secured.run("table", "create", "web.clicks", "--columns", "id long not null, url string")
 
-    example(JDK_17 / "bin/java", "-cp", jar, "Ingest.java", "web.clicks")
+    example(JDK_17 / "bin/java", "-cp", CLIENT_JAR, "Ingest.java", "web.clicks")
 
     assert "read 100 rows" in example(sys.executable, "read_with_pyiceberg.py", "web.clicks")
     assert "read 100 new rows" in example(sys.executable, "follow_with_pyiceberg.py", "web.clicks", tmp_path / "saved")
