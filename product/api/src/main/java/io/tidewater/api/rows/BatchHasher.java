@@ -85,10 +85,6 @@ final class BatchHasher {
         boolean floats = isFloating(type);
         Sums sums = floats || pathsFloat ? floating : exact;
         long seed = mix(field.id());
-        if (slots.paths() == null && !type.isNested()) {
-            hashLeaf(kind, layout, slots, nulls, hasLengths ? lengths : null, seed, sums);
-            return;
-        }
         int[] keyedPaths = isKey ? slots.paths() : null;
         int items = 0;
         int firstItems = 0;
@@ -137,30 +133,6 @@ final class BatchHasher {
                 keyIsNext = false;
             }
         }
-    }
-
-    /** The same for values that are in no map and have no parts, as nearly all are. */
-    private void hashLeaf(
-            Type.Kind kind, Layout layout, Slots slots, int nulls, @Nullable BatchInput lengths, long seed, Sums sums) {
-        int count = slots.count();
-        int firstEnd = slots.firstEnd();
-        int lastStart = slots.lastStart();
-        long all = 0;
-        for (int slot = 0; slot < count; slot++) {
-            if (!in.isNull(nulls, slot)) {
-                int length = lengths == null ? 0 : lengths.readVarint();
-                long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
-                long placed = mix(value + slot * STRIDE);
-                all += placed;
-                if (slot < firstEnd) {
-                    sums.firstRow += placed;
-                }
-                if (slot >= lastStart) {
-                    sums.lastRow += mix(value + (slot - lastStart) * STRIDE);
-                }
-            }
-        }
-        sums.all += all;
     }
 
     private static boolean isFloating(Type type) {
