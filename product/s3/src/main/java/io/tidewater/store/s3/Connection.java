@@ -101,11 +101,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return exchange != null && exchange.equals(some);
     }
 
-    /** While it does not listen, an answer waits in the kernel. */
-    void listen(boolean listening) {
-        channel.config().setAutoRead(listening);
-    }
-
     void close() {
         channel.close();
     }

@@ -1,6 +1,5 @@
 package io.tidewater.store.s3;
 
-import java.util.ArrayList;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -31,9 +30,6 @@ final class ConnectionPool {
 
     /** Below the 5 s after which S3 closes an idle connection, perhaps just as a request sets out on it. */
     private static final long IDLE_NANOS = Duration.ofSeconds(4).toNanos();
-
-    /** By then nearly every touch has been answered. */
-    private static final long TOUCH_MILLIS = 100;
 
     private static final long SILENCE_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -200,29 +196,17 @@ final class ConnectionPool {
                 connection.close();
             }
         }
-        var touched = new ArrayList<Connection>();
         while (!idle.isEmpty() && idle.getLast().quietNanos() > IDLE_NANOS) {
             Connection oldest = idle.removeLast();
             if (open.size() <= wanted && addresses.isUsable(oldest.address())) {
                 carry(oldest, touch());
-                touched.add(oldest);
             } else {
                 open.remove(oldest);
                 oldest.close();
             }
         }
-        readTogether(touched);
         for (int i = Math.min(MOST_OPENED_A_SWEEP, wanted - open.size() - opening); i > 0; i--) {
             connect(touch(), null, MOST_ADDRESSES_TRIED);
-        }
-    }
-
-    /** Nobody waits for these answers, and being woken for each would cost more than reading it. */
-    private void readTogether(List<Connection> touched) {
-        if (touched.size() > 1) {
-            touched.forEach(connection -> connection.listen(false));
-            loop.schedule(
-                    () -> touched.forEach(connection -> connection.listen(true)), TOUCH_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
