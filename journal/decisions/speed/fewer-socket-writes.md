@@ -1,5 +1,7 @@
 # Fewer writes to sockets: how long an acknowledgement is held, and paced polling
 
+[A later change](waking-less-often.md) holds a crowd's acknowledgements for longer, and polls every 8 ms.
+
 ## The problem
 
 With [one connection for each job](../clients/a-job-has-one-connection.md), writing acknowledgements was the largest item of a node's socket threads: 150 of 720 thousandths of a core,
