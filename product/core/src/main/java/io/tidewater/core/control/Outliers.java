@@ -156,9 +156,12 @@ final class Outliers {
         return useOf(node) > 1 || answersOf(node).high() > limit || inMostLogs(node, wait -> wait.highMillis() > limit);
     }
 
-    /** Whether work has queued there for most of the last seconds. */
+    /**
+     * Whether work has queued there for most of the last seconds. Nodes that are too starved to ping are known only by their
+     * heartbeats, which hold no report, so the worst waits of all show in no figure.
+     */
     boolean isBehind(NodeStatus node) {
-        return mostlyWaitsOver(timing.suspicion(), node);
+        return mostlyWaitsOver(timing.suspicion(), node) || (node.lagging() && node.report() == null);
     }
 
     private boolean mostlyWaitsOver(Duration time, NodeStatus node) {
@@ -173,7 +176,8 @@ final class Outliers {
 
     /** Whether its waits are harmless, however short those of the others. */
     boolean keepsUp(NodeStatus node) {
-        return !standsOut(answersOf(node).low(), harmlessAnswer(), 0)
+        return !node.lagging()
+                && !standsOut(answersOf(node).low(), harmlessAnswer(), 0)
                 && !inMostLogs(node, wait -> standsOut(wait.lowMillis(), harmlessWrite(), 0));
     }
 

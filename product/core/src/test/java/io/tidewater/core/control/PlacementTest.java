@@ -13,6 +13,7 @@ import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,6 +48,8 @@ class PlacementTest {
     private int surge = 1;
     private boolean flooded;
     private final Set<String> catchingUp = new HashSet<>();
+    private final Set<String> lagging = new HashSet<>();
+    private final Set<String> knownByHeartbeat = new HashSet<>();
     private ClusterMap map = ClusterMap.empty(0);
 
     PlacementTest() {
@@ -287,6 +290,30 @@ class PlacementTest {
     }
 
     @Test
+    void nodesThatAreTooStarvedToReportTheirWaitsAreBehind() {
+        growTo(5);
+        knownByHeartbeat.addAll(List.of("n1", "n2", "n3"));
+        lagging.addAll(List.of("n2", "n3", "n4"));
+
+        assertThat(statuses())
+                .filteredOn(outliers()::isBehind)
+                .map(NodeStatus::address)
+                .containsExactly("n2", "n3");
+    }
+
+    @Test
+    void aNodeThatLagsHasNotCaughtUpThoughNoWatcherHasAFigureForIt() {
+        growTo(5);
+        lagging.add("n3");
+
+        assertThat(statuses())
+                .filteredOn(outliers()::keepsUp)
+                .map(NodeStatus::address)
+                .hasSize(4)
+                .doesNotContain("n3");
+    }
+
+    @Test
     void aNodeThatIsSlowWithTwiceItsShareIsLevelledAndNotEmptied() {
         growTo(5);
         owned.get("n3").addAll(owned.remove("n4"));
@@ -433,6 +460,10 @@ class PlacementTest {
         return new Survey(map, statuses(), List.of());
     }
 
+    private Outliers outliers() {
+        return new Outliers(survey(), new Timing(Settings.defaults().failureTimeout()));
+    }
+
     private Placement placement(boolean atRest) {
         return new Placement(survey(), known, Settings.defaults(), atRest, catchingUp);
     }
@@ -512,7 +543,7 @@ class PlacementTest {
                         0,
                         !failedLately.contains(node.getKey()),
                         failedLately.contains(node.getKey()),
-                        false,
+                        lagging.contains(node.getKey()),
                         draining.contains(node.getKey()),
                         true,
                         capacities.getOrDefault(node.getKey(), CAPACITY),
@@ -533,7 +564,7 @@ class PlacementTest {
                         new PoolStatus(1, 0, 0, 0, 0, 0),
                         NodeStatus.Stalled.NOTHING,
                         2,
-                        reportOf(node.getKey())))
+                        knownByHeartbeat.contains(node.getKey()) ? null : reportOf(node.getKey())))
                 .toList();
     }
 
