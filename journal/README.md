@@ -67,6 +67,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Membership and placement
 
+- [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md)
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
 - [Telling a slow node from a slow cluster, a slow bucket and a busy node](decisions/control/judging-by-waits.md)
 - [12, 24 and 300 small nodes in trouble, on one machine](decisions/control/many-small-nodes-in-trouble.md)
@@ -85,6 +86,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Two questions that only separate machines can answer](decisions/control/two-questions-for-separate-machines.md)
 - [What a fault adds to a wait](decisions/control/what-a-fault-adds.md) (of an unreleased commit)
 - [What kept a slow node from being relieved](decisions/control/what-kept-a-slow-node-from-relief.md)
+- [What separate machines had not yet shown](decisions/control/what-separate-machines-had-not-shown.md)
 - [What a starved or flooded cluster spends its time on](decisions/control/when-every-node-is-starved.md)
 
 ### Object stores
@@ -121,6 +123,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
 - [A stream that is behind joins its batches](decisions/clients/joined-backlogs.md)
+- [The Kafka Connect sink: a stream for each table and partition](decisions/clients/kafka-sink.md)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
 - [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
@@ -183,10 +186,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A checkpoint's pass leaves pages raw while cores are scarce](decisions/speed/the-copying-pass.md)
 - [The ported speed work, together](decisions/speed/the-ports-together.md) What did the pieces taken from 6928d7d3 gain in a whole cluster, beside format 3's fixes?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
+- [Between bursts a node pays for waking: an account of three nodes, and five changes](decisions/speed/waking-less-often.md)
 - [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
 
 ### Testing
 
+- [A shorter manual](decisions/testing/a-shorter-manual.md) What does the manual leave out, and where did that go?
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
@@ -287,6 +292,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Sound shards waited 30 s behind a claim that the store refused](bugs/control/rescue-waits-for-a-refused-claim.md)
 - [After K21's fix, a node that came back to a busy cluster got no shard](bugs/control/returning-node-gets-nothing.md)
 - [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](bugs/control/split-in-a-heartbeat.md)
+- [Nodes that were too starved to report their waits looked prompt](bugs/control/starved-nodes-looked-prompt.md)
 - [A sound node gave way to a dead or a wrong twin](bugs/control/the-wrong-twin-stopped.md)
 - [A node that nobody could reach took every shard, while another was slow at the store](bugs/control/troubled-peer-makes-a-tie.md)
 - [Two nodes on one address looked healthy](bugs/control/two-nodes-on-one-address.md)
