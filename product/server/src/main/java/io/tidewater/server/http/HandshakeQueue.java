@@ -26,7 +26,6 @@ final class HandshakeQueue implements Executor {
     private final LongSupplier nanoTime;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean open;
-    private long eachNanos;
 
     private record Waiting(Runnable handshake, long sinceNanos) {}
 
@@ -57,7 +56,7 @@ final class HandshakeQueue implements Executor {
 
     /** Answers a few on the caller's thread. Only a few, so that a flood of connections cannot stop that thread's own work. */
     void help() {
-        for (int i = 0; i < HELPED_AT_ONCE && isBehind(); i++) {
+        for (int i = 0; i < HELPED_AT_ONCE; i++) {
             runNext();
         }
     }
@@ -65,20 +64,8 @@ final class HandshakeQueue implements Executor {
     private void runNext() {
         Waiting next = takeNext();
         if (next != null) {
-            long began = nanoTime.getAsLong();
             next.handshake().run();
-            took(nanoTime.getAsLong() - began);
         }
-    }
-
-    private synchronized void took(long nanos) {
-        eachNanos += (nanos - eachNanos) / 32;
-    }
-
-    private synchronized boolean isBehind() {
-        return !waiting.isEmpty()
-                && nanoTime.getAsLong() - waiting.getFirst().sinceNanos() + waiting.size() * eachNanos / 4
-                        > Long.getLong("hs", 0) * 1_000_000;
     }
 
     private synchronized @Nullable Waiting takeNext() {
