@@ -1,3 +1,5 @@
+Superseded in part by [a burst on three nodes](../speed/a-burst-on-three-nodes.md): its HTTP is now Netty.
+
 # The blob service
 
 *How does the stand-in for S3 keep up?*
