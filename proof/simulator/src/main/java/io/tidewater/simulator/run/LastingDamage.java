@@ -4,7 +4,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
-import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.api.table.Generation;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
@@ -35,8 +35,6 @@ final class LastingDamage {
     private final Workload workload;
     private final Set<TableName> harmed = new HashSet<>();
 
-    private int brokenBucket = -1;
-
     LastingDamage(Cluster cluster, Workload workload) {
         this.cluster = cluster;
         this.world = cluster.world();
@@ -51,8 +49,7 @@ final class LastingDamage {
         if (dice.chance(0.5)) {
             breakTable(dice.pick(workload.tables()));
         } else {
-            brokenBucket = dice.between(0, SimulatedStore.STRIPES - 1);
-            breakBucket(brokenBucket);
+            breakBucket(dice.between(0, SimulatedStore.STRIPES - 1));
         }
         workload.resume();
         world.runFor(dice.millis(5_000, 40_000));
@@ -63,7 +60,7 @@ final class LastingDamage {
                 Promise.TheRestFinishes,
                 Ending.PATIENCE,
                 "unfinished beside " + harmed,
-                () -> workload.unfinished(table -> !harmed.contains(table) && !hasFilesToStoreThere(table)));
+                () -> workload.unfinished(table -> !harmed.contains(table)));
         if (!workload.unfinished().isEmpty()
                 && harmed.size() < workload.tables().size()) {
             world.coverage().count("others finished beside stuck calls");
@@ -94,17 +91,21 @@ final class LastingDamage {
         world.runFor(cluster.settings().failureTimeout().multipliedBy(40));
         for (TableName table : workload.tables()) {
             if (IntStream.range(0, MOST_TABLETS)
-                    .mapToObj(tablet -> cluster.auditors().history().manifestOf(table, tablet))
-                    .anyMatch(manifest -> keysNeededBy(manifest).anyMatch(key -> bucketOf(key) == bucket))) {
+                    .anyMatch(tablet -> keysNeededBy(table, tablet).anyMatch(key -> bucketOf(key) == bucket))) {
                 harmed.add(table);
             }
         }
         cluster.store().observe(new SimulatedStore.Observer() {
             @Override
             public void sent(StoreRequest request) {
-                if (bucketOf(request.key()) == bucket) {
+                wanted(request.key());
+            }
+
+            @Override
+            public void wanted(String key) {
+                if (bucketOf(key) == bucket) {
                     workload.tables().stream()
-                            .filter(table -> isFileOf(table, request.key()))
+                            .filter(table -> isFileOf(table, key))
                             .forEach(harmed::add);
                 }
             }
@@ -126,22 +127,16 @@ final class LastingDamage {
         }
     }
 
-    /** A node holds back most requests to a silent bucket, so the store may never see those of a table that waits for it. */
-    private boolean hasFilesToStoreThere(TableName table) {
-        Tablet home = cluster.auditors().history().tablet(table, 0);
-        return home != null
-                && bucketOf(home.home().base().metadataKey()) == brokenBucket
-                && IntStream.range(0, MOST_TABLETS)
-                        .mapToObj(index -> cluster.auditors().history().tablet(table, index))
-                        .anyMatch(
-                                tablet -> tablet != null && tablet.generations().hasSealed());
-    }
-
-    private Stream<String> keysNeededBy(Manifest shard) {
+    /** Its shard's log, and the packs that hold its own rows. */
+    private Stream<String> keysNeededBy(TableName table, int index) {
+        Manifest shard = cluster.auditors().history().manifestOf(table, index);
         return Stream.concat(
                 shard.foldersAfter(cluster.auditors().history().startOf(shard.shard())).stream()
                         .map(LogFolder::log),
-                shard.packs().stream().map(Snapshot.Pack::key));
+                Stream.ofNullable(shard.named(table, index))
+                        .flatMap(tablet -> tablet.generations().unmerged().stream())
+                        .flatMap(generation -> generation.packed().stream())
+                        .map(Generation.PackRange::key));
     }
 
     private static void restart(Machine machine) {

@@ -54,6 +54,9 @@ public final class SimulatedStore {
 
     /** Sees each change at the instant that it takes effect. */
     public interface Observer {
+        /** A node has asked for this key, though it may hold the request back. */
+        default void wanted(String key) {}
+
         default void sent(StoreRequest request) {}
 
         default void stored(StoreRequest request) {}
@@ -139,6 +142,10 @@ public final class SimulatedStore {
 
     public void observe(Observer observer) {
         observers.add(observer);
+    }
+
+    public void wanted(String key) {
+        observers.forEach(observer -> observer.wanted(key));
     }
 
     public void setWeather(Weather weather) {

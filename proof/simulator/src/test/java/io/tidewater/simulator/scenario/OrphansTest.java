@@ -13,7 +13,9 @@ import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.Rule;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -21,8 +23,10 @@ import org.junit.jupiter.api.Test;
 
 /** Files in tables' own folders that no log names. Each story ends only once the bucket is clean. */
 class OrphansTest {
+    private static final Duration RETENTION = Duration.ofMinutes(2);
+
     @AutoClose
-    final Story story = new Story(Story.hasty().retention(Duration.ofMinutes(2)), 1);
+    final Story story = new Story(Story.hasty().retention(RETENTION), 1);
 
     @Test
     void aFileStoredBesideASealThatWasNeverLoggedIsDeleted() {
@@ -77,6 +81,45 @@ class OrphansTest {
         assertThat(stored(ToyLake.METADATA_SUFFIX)).hasSize(2);
 
         story.until(() -> stored(ToyLake.METADATA_SUFFIX).size() == 1);
+    }
+
+    @Test
+    void anUploadThatLandsSoonAfterItsOwnerGaveItUpIsDeleted() {
+        story.write(1);
+        var sent = new LinkedHashSet<String>();
+        var first = story.hold(uploading(ToyLake.DATA_SUFFIX).and(request -> {
+            sent.add(request.key());
+            return request.key().equals(sent.getFirst());
+        }));
+        story.client.checkpoint(ORDERS);
+        story.until(() -> story.tablet(0).generations().mergedThrough() == 1);
+
+        story.pass(5); // of the ten that are a twelfth of the retention
+
+        assertLandsAndIsDeleted(first);
+    }
+
+    @Test
+    void aFormerOwnersUploadThatLandsAlmost24RetentionsLateIsDeleted() {
+        story.write(1);
+        var late = story.hold(uploading(ToyLake.DATA_SUFFIX).and(Story.sentBy(story.owner())));
+        story.client.checkpoint(ORDERS);
+        story.untilHit(late);
+        story.restartOwner();
+
+        story.pass(20); // for the first look
+        story.cluster.machines().forEach(machine -> machine.setClockError(RETENTION.multipliedBy(23)));
+        story.pass(5);
+
+        assertLandsAndIsDeleted(late);
+    }
+
+    private void assertLandsAndIsDeleted(Rule<?, ?> held) {
+        List<String> live = stored(ToyLake.DATA_SUFFIX);
+        held.lift();
+        story.until(() -> stored(ToyLake.DATA_SUFFIX).size() > live.size());
+        story.world.runFor(RETENTION.multipliedBy(2));
+        assertThat(stored(ToyLake.DATA_SUFFIX)).isEqualTo(live).hasSize(1);
     }
 
     /** The owner dies after it has stored a checkpoint's files for each table, and before it has logged their seals. */
