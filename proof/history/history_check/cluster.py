@@ -4,6 +4,7 @@ Nodes reach each other and each bucket through relays. They advertise `localhost
 the node. In each node's own hosts file, that name leads to its relays.
 """
 
+import atexit
 import os
 import secrets
 import signal
@@ -83,7 +84,7 @@ class Cluster:
         secure_store = shape.tls and not first_release
         self._relays = {bucket: (HOST, free_port(), STORE) for bucket in self.buckets}
         scheme = "https" if secure_store else "http"
-        self._endpoints = ",".join(f"{scheme}://{host}:{port}" for host, port, _ in self._relays.values())
+        self.endpoints = ",".join(f"{scheme}://{host}:{port}" for host, port, _ in self._relays.values())
         self._lead_to(STORE, store_tls_port if secure_store else store_port)
         for index, (name, port) in enumerate(self._ports.items()):
             relays_host = f"127.0.1.{index + 1}"
@@ -145,13 +146,30 @@ class Cluster:
                 process.kill()
                 process.wait()
 
+    @contextmanager
+    def another(self, store: str) -> Iterator[str]:
+        """Runs the one node of another cluster in the same blob service, with default settings. Gives its URL."""
+        address = f"{HOST}:{free_port()}"
+        place = [f"--store={store}", f"--endpoint={self.endpoint}", f"--listen={address}", f"--advertise={address}"]
+        process = self._launch_tidewater(store.rpartition("/")[2], self._build, ["node", *place, *self._security])
+        atexit.register(process.kill)  # a run that fails does not wait for its threads
+        try:
+            yield f"{'https' if self.ca_file else 'http'}://{address}"
+        finally:
+            process.kill()
+            process.wait()
+
+    def command(self, arguments: list[str], killed_after: float | None = None) -> None:
+        variables = os.environ | self._java_variables("client")
+        command = [str(self._build / "tidewater"), *arguments]
+        subprocess.check_output(command, stderr=subprocess.STDOUT, text=True, env=variables, timeout=killed_after)
+
     def add_bucket(self) -> None:
-        command = [str(self._build / "tidewater"), "bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"]
         if (self.rolls or not self.old_nodes()) and not self._has_added:
             self._has_added = True
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=os.environ | self.variables("client"))
+            self.command(["bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"])
 
-    def late_writes(self) -> set[str]:
+    def late_writes(self) -> dict[str, float]:
         with (self.folder / f"{STORE}.log").open() as trail:
             return late_writes(trail)
 
@@ -180,7 +198,7 @@ class Cluster:
         if name == STORE:
             return self._launch_tidewater(name, self._build, ["blob", *self._store_flags], LOG_THE_TRAIL)
         quirks = self.quirks[name]
-        place = [f"store={self.store}", f"endpoint={self._endpoints}", f"listen={HOST}:{self._ports[name]}"]
+        place = [f"store={self.store}", f"endpoint={self.endpoints}", f"listen={HOST}:{self._ports[name]}"]
         arguments = self._node_arguments(name, place + quirks.settings)
         hosts = f"-Djdk.net.hosts.file={self.folder / f'{name}.hosts'}"
         return self._launch_tidewater(name, self._builds[name], arguments, hosts, quirks.clock_error_seconds)
@@ -190,12 +208,14 @@ class Cluster:
         last_given = {each.partition("=")[0]: f"--{each}" for each in given}
         return ["node", *last_given.values(), *self._security]
 
+    def _java_variables(self, name: str, java_options: str = "") -> dict[str, str]:
+        variables = self.variables(name) | {"TIDEWATER_JAVA_OPTS": f"-Xms256m -Xmx{self._heap} {java_options}"}
+        return variables | ({"AWS_CA_BUNDLE": self.ca_file} if self.ca_file else {})
+
     def _launch_tidewater(
         self, name: str, build: Path, arguments: list[str], java_options: str = "", clock_error_seconds: int = 0
     ) -> "subprocess.Popen[bytes]":
-        variables = self.variables(name) | {"TIDEWATER_JAVA_OPTS": f"-Xms256m -Xmx{self._heap} {java_options}"}
-        if self.ca_file:
-            variables["AWS_CA_BUNDLE"] = self.ca_file
+        variables = self._java_variables(name, java_options)
         if clock_error_seconds:
             variables |= wrong_clock(clock_error_seconds)
         return self._launch(name, [build / "tidewater", *arguments, f"--dir={self.folder / name}"], variables)

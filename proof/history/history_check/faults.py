@@ -7,7 +7,8 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
 from itertools import cycle
 from math import inf
@@ -42,6 +43,7 @@ QUICK = [
 ]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
+ONLY_BY_NAME = ["double the placer", "freeze a mover", "kill a mover"]
 AT_THE_PLACER = " the placer"
 NOT_FOR_OLD_BUILDS = {"false successes", "stranger", "copy", "clock ahead", "clock behind", "other settings"}
 CALM_SECONDS = 10
@@ -73,6 +75,7 @@ class Faults:
         self._cluster = cluster
         self._folder = cluster.folder
         self._nodes = cluster.nodes
+        self._urls = dict(zip(cluster.nodes, cluster.urls, strict=True))
         self._thread: threading.Thread | None = None
 
     def start(self) -> None:
@@ -172,19 +175,20 @@ class Faults:
                 self._cluster.add_bucket()
             case "cut a link" | "isolate":
                 peers = [each for each in self._nodes if each != node]
-                cut_off = peers if fault == "isolate" else peers[:1]
-                links = [each for peer in cut_off for each in (link(node, peer), link(peer, node))]
-                with self._frozen(*links):
+                with self._cut(node, peers if fault == "isolate" else peers[:1]):
                     self._client.stopping.wait(random.choice([3, 6, 12]))
             case "lose a bucket and kill":
                 with self._frozen(random.choice(self._cluster.buckets)):
                     self._inflict("kill", node)
                     self._client.stopping.wait(random.choice([3, 6, 12]))
             case "slow bucket":
-                bucket = random.choice(self._cluster.buckets)
-                self._cluster.send(bucket, signal.SIGUSR1)
-                self._client.stopping.wait(SLOW_BUCKET_SECONDS)
-                self._cluster.send(bucket, signal.SIGUSR2)
+                with self._a_slow_bucket():
+                    self._client.stopping.wait(SLOW_BUCKET_SECONDS)
+            case "freeze a mover" | "kill a mover":
+                with self._a_slow_bucket():
+                    self._inflict(fault.removesuffix(" a mover"), self._await_a_mover() or node)
+            case "double":
+                self._double_the_placer(node)
             case "stranger" | "copy":
                 self._impersonate(node, by_a_copy=fault == "copy")
             case "clock ahead":
@@ -212,6 +216,41 @@ class Faults:
                 with self._cluster.down(signal.SIGKILL, [node]):
                     for file in (each for each in (self._folder / node).rglob("*") if each.is_file()):
                         os.truncate(file, random.randint(0, file.stat().st_size))
+
+    def _await_a_mover(self) -> str | None:
+        """The first node that is seen to move a log. It has others to move, and has yet to trim the old bucket."""
+        wire, deadline = self._client.wire, time.monotonic() + 2 * SLOW_BUCKET_SECONDS
+        before = {name: reads.logs_moved(wire, url) for name, url in self._urls.items()}
+        while self._client.pause(0.2) and time.monotonic() < deadline:
+            for name, url in self._urls.items():
+                if reads.logs_moved(wire, url) > before[name]:
+                    return name
+        return None
+
+    def _double_the_placer(self, node: str) -> None:
+        """It is frozen until the others have a new one, and wakes where it can reach the store and not them."""
+        peers, old = [each for each in self._nodes if each != node], self._urls[node]
+        with self._cut(node, peers), ThreadPoolExecutor() as asker:
+            with self._frozen(node):
+                placers = self._await_one_placer(peers)
+                carries_on = asker.submit(reads.is_placer, self._client.wire, old)
+                self._client.stopping.wait(0.2)
+            reply = {"placers": [*placers, old] if carries_on.result() else placers}
+            self._client.recorder.add("rival_placers", self._client.recorder.now(), {}, reply)
+            self._client.stopping.wait(random.choice([1, 3, 6]))
+        self._await_one_placer(self._nodes)
+
+    def _await_one_placer(self, nodes: list[str]) -> list[str]:
+        recorder = self._client.recorder
+        event = recorder.begin("placers", {"among": nodes}, "")
+        while True:
+            poll = reads.poll_placers(self._client.wire, [self._urls[each] for each in nodes])
+            if (
+                len(poll["named"]) == 1 and poll["named"] == poll["placers"]
+            ) or recorder.now() > event.sent + RECOVERY_SECONDS:
+                recorder.finish(event, poll)
+                return list(poll["placers"])
+            time.sleep(0.2)
 
     def _impersonate(self, node: str, by_a_copy: bool) -> None:
         store, copy = "s3://lake-0/stranger", None
@@ -262,6 +301,16 @@ class Faults:
         with self._cluster.down(signal.SIGKILL, [node]):
             shutil.rmtree(disk)
             copy.rename(disk)
+
+    def _cut(self, node: str, peers: list[str]) -> AbstractContextManager[None]:
+        return self._frozen(*(each for peer in peers for each in (link(node, peer), link(peer, node))))
+
+    @contextmanager
+    def _a_slow_bucket(self) -> Iterator[None]:
+        bucket = random.choice(self._cluster.buckets)
+        self._cluster.send(bucket, signal.SIGUSR1)
+        yield
+        self._cluster.send(bucket, signal.SIGUSR2)
 
     @contextmanager
     def _frozen(self, *names: str) -> Iterator[None]:

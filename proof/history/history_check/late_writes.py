@@ -6,24 +6,30 @@ That takes minutes by default, but the check's waiting periods are shorter than 
 import re
 from collections import defaultdict
 from collections.abc import Iterable
+from datetime import datetime
 
 # The blob service's README describes these lines.
 LOG_THE_TRAIL = "-Dorg.slf4j.simpleLogger.log.io.tidewater.blob.s3.Trail=debug"
-_STEP = re.compile(r"Trail - (\w+) (\S+/objects/\S+)")
+_STEP = re.compile(r"^(\S+) .*Trail - (\w+) (\S+/objects/\S+)")
 # docs/format.md: the objects of one upload have its number.
 _ONE_UPLOAD = re.compile(r".*[/-]\d{12}-")
 _TABLE_FOLDER = re.compile(r".*/objects/tables/[^/]+/")
 
 
-def late_writes(trail: Iterable[str]) -> set[str]:
-    """Those that came after their own deletion, after a look for that very upload, or into a folder that had gone."""
+def late_writes(trail: Iterable[str]) -> dict[str, float]:
+    """Those that came after their own deletion, after a look for that very upload, or into a folder that had gone.
+
+    Each has the Unix time at which it was last stored.
+    """
     late: set[str] = set()
+    stored_at: dict[str, str] = {}
     done: dict[tuple[str, str], int] = defaultdict(lambda: -1)
     by_folder: dict[str, set[str]] = defaultdict(set)
     for time, found in enumerate(filter(None, map(_STEP.search, trail))):
-        step, key = found.groups()
+        date, step, key = found.groups()
         done[step, key] = time
         if step == "stored":
+            stored_at[key] = date
             upload = _ONE_UPLOAD.match(key)
             if ("deleting", key) in done or (upload and ("listing", upload[0]) in done):
                 late.add(key)
@@ -33,4 +39,4 @@ def late_writes(trail: Iterable[str]) -> set[str]:
         earlier = {key for key in keys if done["stored", key] < done["listing", prefix]}
         if earlier and all(("deleting", key) in done for key in earlier):
             late |= keys - earlier
-    return late
+    return {key: datetime.fromisoformat(stored_at[key]).timestamp() for key in late}

@@ -15,12 +15,13 @@ from pathlib import Path
 from history_check.cli import add_load_options, load_in
 from history_check.cluster import ADDED_BUCKET, Cluster, Shape
 from history_check.crowding import recording_crowds
-from history_check.faults import AFTER_A_CALM, QUICK, Faults
+from history_check.faults import AFTER_A_CALM, ONLY_BY_NAME, QUICK, Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
 from history_check.load.wire import Wire
 from history_check.load.workload import OwnStore, Terms, Workload
 from history_check.record import Recorder, read_record
+from history_check.vault import LocalVault
 
 CHECKOUT = Path(__file__).resolve().parents[3]
 SETTLE_SECONDS = 120
@@ -68,12 +69,13 @@ def main() -> int:
         store = (
             OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention, cluster.late_writes) if can_empty else None
         )
-        terms = Terms(0.1, 0.1, history_seconds, options.most_wait, upgraded=from_first_release)
+        terms = Terms(0.1, 0.1, history_seconds, options.most_wait, from_first_release, options.busy_machine)
         load = replace(
             load_in(options, merges_soon=quick),
             until_stopped=bool(options.every_fault),
             batch_jobs=not options.upgrade_from,
             prunes=not old_build,
+            vault=LocalVault(cluster) if options.backups else None,
         )
         try:
             with recording_crowds(recorder) if options.busy_machine else nullcontext():
@@ -111,8 +113,13 @@ def _options() -> argparse.Namespace:
         help="the load lasts until it has met each kind of fault, or each in one part of the list",
     )
     parser.add_argument(
-        "--fault", action="append", default=[], choices=sorted({*QUICK, *AFTER_A_CALM}), help="only these, in turn"
+        "--fault",
+        action="append",
+        default=[],
+        choices=sorted({*QUICK, *AFTER_A_CALM, *ONLY_BY_NAME}),
+        help="only these, in turn",
     )
+    parser.add_argument("--backups", action="store_true", help="also back up and restore, again and again")
     parser.add_argument("--busy-machine", action="store_true", help="time with no core to spare is no part of a wait")
     parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--heap", default="2g", help="each process's largest (2g)")

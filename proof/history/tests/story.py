@@ -11,6 +11,7 @@ TERMS = {
     "history_seconds": 3600,
     "most_wait_seconds": 10,
     "upgraded": False,
+    "busy_machine": False,
 }
 DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
@@ -81,11 +82,13 @@ class Story(dict[str, Event]):
         self._remove_rows()
         self._change_columns()
         self._expire_rows()
+        self._restore()
+        self._add("placers", "placers", {}, {"placers": ["b"], "named": ["b"]})
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
         self._add("retried", "retried", {"op": "seal"})
         self._add("task", "task", {"name": "writing", "finished": True})
-        self._add("leftovers", "leftovers", {}, {"result": "keys", "keys": []})
+        self._add("leftovers", "leftovers", {}, {"result": "keys", "keys": [], "late": {}})
         self._add("end", "end", {})
 
     def _write_and_checkpoint(self) -> None:
@@ -218,6 +221,19 @@ class Story(dict[str, Event]):
             row["at"] = dated.sent - age
         self._add("retention", "retention", PRUNED | {"keep_seconds": 32})
         self._survey("after the retention", survey(13, 32, 42, 53, 84, fields={"c": 6}))
+
+    def _restore(self) -> None:
+        """The first position is from before the backup, and the second from after it."""
+        positions = [rows(SECOND, UNKNOWN) | {"taken": 0, "earlier": [FIRST]}, error("bad_position") | {"taken": 999}]
+        streams = [{"name": "s", "next_offset": 6, "cursor": "cursor-3"}]
+        self._restored("restored", TABLE, FIRST, SECOND, UNKNOWN, streams=streams, positions=positions)
+        self._restored("restored output", OUTPUT, SMALL, STAGED, transactions=[{"commits": 2, "cursor": "cursor-7"}])
+        request = PRUNED | {"base_only": False, "read": len(self) + 1}
+        self._add("restored orders", "restored", request, survey(13, 32, 42, 53, 84))
+
+    def _restored(self, name: str, table: Json, *batches: list[int], **lists: list[Json]) -> None:
+        rest = {"merged": rows(*batches)["batches"], "streams": [], "transactions": [], "positions": []}
+        self._add(name, "restored", table, rows(*batches) | rest | lists)
 
     def _put(self, name: str, *ids: int, picked: Json | None = None) -> None:
         sent = [{"id": each, "tag": each % 10, "at": None} for each in ids]

@@ -72,6 +72,10 @@ def since(name: str, reply: Json) -> Lie:
     return lambda story: story[name].reply["since"].update(reply)
 
 
+def restores(name: str, what: str, index: int = 0, **fields: object) -> Lie:
+    return lambda story: story[name].reply[what][index].update(fields)
+
+
 LIES: list[tuple[str, str, Lie]] = [
     ("AcknowledgedRowsAppearOnce", "a batch is lost", replies("scan", rows(FIRST))),
     ("AcknowledgedRowsAppearOnce", "a scan is empty", replies("scan", rows())),
@@ -105,6 +109,33 @@ LIES: list[tuple[str, str, Lie]] = [
     ("StreamsAreListedExactly", "an old offset", says("streams", streams=[{"name": "s", "next_offset": 2}])),
     ("LowerEpochsAreFenced", "an earlier attempt takes over", says("outdated open", result="opened")),
     ("JobsResumeWhereTheyStopped", "the cursor goes back", says("next job", resumed_at=3)),
+    (
+        "RestoresAreExact",
+        "a whole but old backup",
+        says(
+            "restored", batches=[FIRST], merged=[FIRST], streams=[{"name": "s", "next_offset": 2, "cursor": "cursor-1"}]
+        ),
+    ),
+    ("RestoresAreExact", "an offset is ahead of the rows", restores("restored", "streams", next_offset=7)),
+    ("RestoresAreExact", "a cursor is behind the rows", restores("restored", "streams", cursor="cursor-2")),
+    ("RestoresAreExact", "a stream is not restored", says("restored", streams=[])),
+    ("RestoresAreExact", "restored rows do not merge", says("restored", merged=[FIRST, SECOND])),
+    ("RestoresAreExact", "a job's cursor is old", restores("restored output", "transactions", cursor="cursor-6")),
+    ("RestoresAreExact", "a transaction is not restored", says("restored output", transactions=[])),
+    ("NoInventedRows", "a restore doubles rows", says("restored", batches=[FIRST, [2, 6, 3, 44], UNKNOWN])),
+    ("CommitsAreAtomic", "a restore tears a commit", says("restored output", batches=[SMALL, [7, 2, 2, 77]])),
+    ("RestoresKeepPositions", "an early one is refused", restores("restored", "positions", **error("bad_position"))),
+    ("RestoresKeepPositions", "an early one skips rows", restores("restored", "positions", batches=[UNKNOWN])),
+    (
+        "RestoresKeepPositions",
+        "an undone one is taken",
+        restores("restored", "positions", 1, earlier=[FIRST, SECOND, UNKNOWN, FENCED], **rows()),
+    ),
+    ("RestoresKeepRemovals", "a deleted row is restored", holds("restored orders", 11, 13, 32, 42, 53, 84)),
+    ("RestoresKeepRemovals", "a replaced row is restored", holds("restored orders", 12, 13, 32, 42, 53, 84)),
+    ("RestoresKeepRemovals", "a kept row is not restored", holds("restored orders", 32, 42, 53, 84)),
+    ("RestoresKeepRemovals", "a former retention is restored", holds("restored orders", 13, 32, 42, 53)),
+    ("RestoresKeepRemovals", "a kept row is restored twice", holds("restored orders", 13, 13, 32, 42, 53, 84)),
     ("CheckpointCoversEarlierWrites", "an old receipt", says("checkpoint", receipt=receipt("v1", 3))),
     ("CheckpointCoversEarlierWrites", "the base falls short later", replies("base scan", rows(FIRST))),
     ("FreshLookUpsCoverEarlierWrites", "a stale version", replies("fresh look-up", version("v1", 1))),
@@ -159,6 +190,10 @@ LIES: list[tuple[str, str, Lie]] = [
         lambda story: story["alter"].request.update(schema=schema("at")),
     ),
     ("OnlyLiveDataRemains", "an orphan stays", says("leftovers", keys=["objects/000/1/1-rows.pack"])),
+    ("OnlyLiveDataRemains", "a sweep comes too early", says("leftovers", late={"objects/000/1/1-rows.pack": 30})),
+    ("OnePlacerRemains", "a deposed placer carries on", says("placers", placers=["a", "b"])),
+    ("OnePlacerRemains", "nobody takes a frozen one's place", says("placers", placers=[], named=["a"])),
+    ("OnePlacerRemains", "a node follows the old one", says("placers", named=["a", "b"])),
     ("CommitsAreAtomic", "one part of a commit", replies("output scan", rows(SMALL, [7, 2, 2, 77]))),
     ("CommitsAreAtomic", "a staged commit overtakes a small one", replies("output scan", rows(STAGED))),
     ("CursorsMatchCommits", "a commit is forgotten", says("second holder", commits=0, cursor=None)),
@@ -245,7 +280,7 @@ def test_a_scan_may_miss_a_write_that_it_overlaps() -> None:
     assert failed(story) == []
 
 
-@pytest.mark.parametrize(("outcome", "failures"), [("no_reply", []), ("appended", ["OffsetsAreExact"])])
+@pytest.mark.parametrize(("outcome", "failures"), [("no_reply", []), ("appended", ["OffsetsAreExact", "RestoresAreExact"])])
 def test_an_overtaken_empty_batch_may_be_lost_only_if_unacknowledged(outcome: str, failures: list[str]) -> None:
     story = Story()
     overtaking = story["unknown append"]
@@ -253,7 +288,16 @@ def test_an_overtaken_empty_batch_may_be_lost_only_if_unacknowledged(outcome: st
     empty = overtaking.request | {"batch": 9, "count": 0, "sequence": 2, "cursor": "cursor-9"}
     story["empty append"] = replace(overtaking, request=empty, reply={"result": outcome, "next_offset": 5})
     reopens(cursor="cursor-2")(story)
+    restores("restored", "streams", cursor="cursor-2")(story)
     assert failed(story) == failures
+
+
+@pytest.mark.parametrize(("began", "ended", "passes"), [(20, 29, True), (10, 20, False), (31, 40, False)])
+def test_only_a_fault_excuses_an_upload_that_lands_after_its_sweep(began: int, ended: int, passes: bool) -> None:
+    story = Story()
+    story["leftovers"].reply["late"] = {"objects/000/1/1-rows.pack": 30}
+    story["fault"] = Event("fault", began, ended, {"fault": "slow bucket"})
+    assert (failed(story) == []) == passes
 
 
 def test_an_expired_receipt_may_be_unreadable() -> None:

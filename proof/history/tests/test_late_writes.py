@@ -26,4 +26,5 @@ FIRST, FILE = f"{FOLDER}1-000-000000000001-v.metadata.json", f"{FOLDER}1-000-000
     ],
 )
 def test_a_write_is_late_only_after_its_sweep(steps: list[str], late: set[str]) -> None:
-    assert late_writes(f"2027-01-01T00:00:00.000Z DEBUG Trail - {step}\n" for step in steps) == late
+    trail = (f"1970-01-01T00:01:00.500Z DEBUG Trail - {step}\n" for step in steps)
+    assert late_writes(trail) == dict.fromkeys(late, 60.5)

@@ -178,6 +178,8 @@ class Facts:
             for table in matching[-1:] or sorted(candidates, key=lambda each: each.created)[-1:]:
                 kind = table.base_scans if event.request["base_only"] else table.scans
                 (table.filtered_scans if "first_batch" in event.request else kind).append(_read(table, event))
+        for event in self.of("restored", "rows"):
+            self.table_of(event).scans.append(_read(self.table_of(event), event))
         for event in self.of("version", "rows"):
             self.table_of(event).versions.append(_read(self.table_of(event), event))
         for event in self.of("lookup", "version"):

@@ -19,11 +19,11 @@ def deletes_remove_earlier_rows(facts: Facts) -> Cases:
 def only_asked_rows_are_removed(facts: Facts) -> Cases:
     """A receipt's read has the times of its checkpoint, so this also holds it to the rows that it had then."""
     for table, survey in surveys(facts):
-        lost = next((row for row in _lacking(table, survey) if survey.event.done < row.may_go), None)
+        lost = next((row for row in lacking(table, survey) if survey.event.done < row.may_go), None)
         yield f"{survey.event} lacks {lost}, which nothing had asked for" if lost else None
 
 
-def _lacking(table: Pruned, survey: Survey) -> Iterator[Row]:
+def lacking(table: Pruned, survey: Survey) -> Iterator[Row]:
     begun = {id(row.put) for row in table.held_by(survey)}
     absent = (table.rows[number] for number in table.rows.keys() - survey.held)
     return (row for row in absent if survey.owes(row) or id(row.put) in begun)
@@ -33,7 +33,7 @@ def removed_rows_stay_removed(facts: Facts) -> Cases:
     for table in pruned_tables(facts):
         gone: dict[int, float] = {}
         for survey in table.surveys:
-            for row in _lacking(table, survey):
+            for row in lacking(table, survey):
                 gone[row.id] = min(gone.get(row.id, inf), survey.event.done)
         for survey in table.surveys:
             back = next((row for row in table.held_by(survey) if gone.get(row.id, inf) < survey.event.sent), None)
@@ -87,7 +87,7 @@ def _halves(table: Pruned, survey: Survey) -> Iterator[str]:
         for put in row.removers:
             if id(put) in held and succeeded(row.put) < put.sent:
                 yield f"{survey.event} holds both {row} and the {put} that replaces it"
-    for row in _lacking(table, survey):
+    for row in lacking(table, survey):
         if row.may_go < end < row.expires and all(id(each) in lacked for each in row.removers if each.sent < end):
             yield f"{survey.event} holds neither {row} nor a commit that replaces it"
 

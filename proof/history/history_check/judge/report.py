@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
-from history_check.judge import checkpoints, columns, history, removals, service, transactions, waits, writes
+from history_check.judge import checkpoints, columns, history, removals, restores, service, transactions, waits, writes
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -29,6 +29,9 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         writes.lower_epochs_are_fenced,
         writes.late_opens_are_fenced,
         writes.jobs_resume_where_they_stopped,
+        restores.restores_are_exact,
+        restores.restores_keep_positions,
+        restores.restores_keep_removals,
     ],
     "2. A checkpoint puts every earlier write in the base table": [
         checkpoints.checkpoint_covers_earlier_writes,
@@ -55,6 +58,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         service.everything_finishes,
         waits.waits_end_with_the_fault,
         service.failures_are_explicit,
+        service.one_placer_remains,
         service.routes_cover_every_position,
         service.tables_exist_until_dropped,
         service.dropped_tables_stay_dropped,
@@ -162,6 +166,9 @@ def _coverage(facts: Facts) -> list[str]:
         "rows deleted": sum(event.reply["rows"] for event in facts.of("delete", "deleted")),
         "rows expired": _growth(facts, "expired_rows"),
         "replacements": sum(1 for event in facts.of("put", "appended") if event.request["picked"]),
+        "backups": len(facts.of("backup", "done")),
+        "backups killed or put off": len(facts.of("backup")) - len(facts.of("backup", "done")),
+        "restored clusters read": len({event.sent for event in facts.of("restored")}),
         "opens": len(facts.of("session")),
         "calls finished after several copies": len(facts.of("retried")),
         "checkpoints": sum(len(table.checkpoints) for table in tables),
@@ -184,6 +191,7 @@ def _coverage(facts: Facts) -> list[str]:
         "rows read as Parquet": _growth(facts, "scan_rows_copied"),
         "rows read by signed URL": _growth(facts, "scan_rows_linked"),
         "changes of placer seen": sum(old != new for old, new in pairwise(placers)),
+        "times that two were placers at once": sum(len(e.reply["placers"]) > 1 for e in facts.of("rival_placers")),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),
         "uploads left that landed after their sweep": sum(len(e.reply.get("late", [])) for e in facts.of("leftovers")),

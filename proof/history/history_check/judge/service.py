@@ -56,6 +56,7 @@ OF_PRUNED_TABLES = {
 }
 ANSWERS |= OF_PRUNED_TABLES
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these
+BACKLOG_SECONDS = 5  # in which the store works off the requests that a fault held up
 TRIGGERS = ("seal", "compact", "watch")
 
 
@@ -85,6 +86,13 @@ def splits_stick(facts: Facts) -> Cases:
         "a shard name of length",
         (((each.request["table_id"], each.request["tablet"]), each, len(each.reply["shard"])) for each in answers),
     )
+
+
+def one_placer_remains(facts: Facts) -> Cases:
+    """The nodes that run come to name one of themselves, and no other acts as the placer."""
+    for event in facts.of("placers"):
+        placers = event.reply["placers"]
+        yield None if len(placers) == 1 and event.reply["named"] == placers else f"{event} ended with {event.reply}"
 
 
 def routes_cover_every_position(facts: Facts) -> Cases:
@@ -178,9 +186,15 @@ def listings_are_complete(facts: Facts) -> Cases:
 
 
 def only_live_data_remains(facts: Facts) -> Cases:
+    """An upload that landed after its sweep may stay, if a fault can have held it up. Otherwise the sweep was early."""
+    terms = facts.of("start")[0].request
     for event in facts.of("leftovers"):
         keys, waited = event.reply["keys"], event.done - event.sent
         yield f"{len(keys)} objects remain {waited:.0f} s after the last drop, such as {keys[:3]}" if keys else None
+        for key, unix_time in {} if terms["busy_machine"] else event.reply["late"].items():
+            at = unix_time - terms["at_millis"] / 1000
+            held_up = any(fault.sent < at < fault.done + BACKLOG_SECONDS for fault in facts.of("fault"))
+            yield None if held_up else f"{key} remains, and landed at {at:.3f} with no fault to hold it up"
 
 
 def schema_changes_stick(facts: Facts) -> Cases:

@@ -62,6 +62,7 @@ class Feed:
         rows = make_rows(batch, random.choice([0, 1, 2, 5]), table.schemas[-1])
         last = self._pages[-1][index].append if self._pages else {"offset": 0, "count": 0}
         place = {"stream": "feed", "life": 0, "token": None, "offset": last["offset"] + last["count"]}
+        place |= {"cursor": str(len(self._pages) + 1)}
         return Part([with_bytes(row) for row in rows], table.request("append", **place, **describe_batch(batch, rows)))
 
 

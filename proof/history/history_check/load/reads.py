@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 from history_check.load.client import Client
 from history_check.load.rows import summarize
 from history_check.load.tables import Table
+from history_check.load.wire import Wire
 from history_check.record import Json, outcome
 
 PAGE = 7
@@ -17,14 +18,14 @@ COUNTERS = ("passes", "packs_mirrored", "log_moves", "scan_rows_copied", "scan_r
 
 def scan(client: Client, table: str, base_only: bool) -> Json:
     body = {"base_only": base_only}
-    return client.fetch("scan", {"table": table} | body, f"/v1/tables/{table}/scan", body, _scanned)
+    return client.fetch("scan", {"table": table} | body, f"/v1/tables/{table}/scan", body, scanned)
 
 
 def scan_between(client: Client, table: str, first_batch: int, last_batch: int) -> Json:
     """A filter that lets the node skip files by their bounds."""
     request = {"table": table, "base_only": False, "first_batch": first_batch, "last_batch": last_batch}
     body = {"where": f"batch between {first_batch} and {last_batch}"}
-    return client.fetch("scan", request, f"/v1/tables/{table}/scan", body, _scanned)
+    return client.fetch("scan", request, f"/v1/tables/{table}/scan", body, scanned)
 
 
 def sample(client: Client, table: Table, limit: int) -> Json:
@@ -41,13 +42,13 @@ def count(client: Client, table: Table) -> Json:
 
 
 def scan_pinned(client: Client, receipt: Json) -> Json:
-    return client.fetch("version", receipt, f"/v1/tables/{pinned_name(receipt)}/scan", {"format": "jsonl"}, _scanned)
+    return client.fetch("version", receipt, f"/v1/tables/{pinned_name(receipt)}/scan", {"format": "jsonl"}, scanned)
 
 
 def scan_since(client: Client, receipt: Json, earlier: Json) -> Json:
     request = receipt | {"earlier": earlier["metadata_location"]}
     body = {"since": earlier["position"]}
-    return client.fetch("since", request, f"/v1/tables/{pinned_name(receipt)}/scan", body, _scanned)
+    return client.fetch("since", request, f"/v1/tables/{pinned_name(receipt)}/scan", body, scanned)
 
 
 def list_tables(client: Client, namespace: str) -> Json:
@@ -96,6 +97,20 @@ def find_placer(client: Client) -> str | None:
     return client.fetch("status", {}, "/v1/status", None, _status).get("placer")
 
 
+def logs_moved(wire: Wire, node: str) -> int:
+    return int(wire.send(node, "/metrics", None, _passes).get("log_moves", 0))
+
+
+def is_placer(wire: Wire, node: str) -> bool:
+    return bool(wire.send(node, "/metrics", None, _passes).get("placer"))
+
+
+def poll_placers(wire: Wire, nodes: list[str]) -> Json:
+    """Which of these nodes act as the placer, and whom they name."""
+    named = {wire.send(node, "/v1/status", None, _status).get("placer") or "nobody" for node in nodes}
+    return {"placers": [node for node in nodes if is_placer(wire, node)], "named": sorted(named)}
+
+
 def pinned_name(receipt: Json) -> str:
     version = receipt["metadata_location"].rpartition("objects/")[2].removesuffix(".metadata.json")
     return f"{receipt['table']}@{version.replace('/', '~')}"
@@ -124,7 +139,7 @@ def _listed(content: bytes) -> Json:
     return {"result": "tables", "names": names, "next": page.get("next-page-token")}
 
 
-def _scanned(content: bytes) -> Json:
+def scanned(content: bytes) -> Json:
     rows = json.loads(b"[" + b",".join(content.splitlines()) + b"]", parse_float=Decimal)
     return {"result": "rows", "batches": summarize(rows)}
 

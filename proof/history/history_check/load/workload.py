@@ -11,6 +11,7 @@ from functools import partial
 
 from history_check.load import checkpoints, library, reads, tables
 from history_check.load.actors import Actors
+from history_check.load.backups import Drill, Vault
 from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
 from history_check.load.pruning.run import Pruning
@@ -34,7 +35,7 @@ class OwnStore:
 
     url: str
     retention_seconds: float
-    late_writes: Callable[[], set[str]] = set  # the keys that it is known to have stored after their last sweep
+    late_writes: Callable[[], dict[str, float]] = dict  # what it stored after the last sweep for it, and when
 
 
 @dataclass
@@ -46,6 +47,7 @@ class Terms:
     history_seconds: float
     most_wait_seconds: float | None
     upgraded: bool = False
+    busy_machine: bool = False  # it may hold a request up for any time, with no fault on
 
 
 @dataclass
@@ -60,6 +62,7 @@ class Load:
     until_stopped: bool = False  # `seconds` then only paces the splits
     batch_jobs: bool = True  # an older build has no positions or transactions
     prunes: bool = True  # nor can it remove rows or columns
+    vault: Vault | None = None
 
 
 class Workload:
@@ -119,7 +122,7 @@ class Workload:
         if not self._actors.settle(settle_seconds):
             return
         self._start_actors()
-        floods = self._start_floods(settle_seconds)
+        slow = self._start_slow_actors(settle_seconds)
         print("The load has begun.", file=sys.stderr)
         loaded()
         client.stopping.wait(None if self._load.until_stopped else self._load.seconds)
@@ -131,7 +134,7 @@ class Workload:
         if self._pruning:
             self._pruning.conclude(self._actors, self._store.url if self._store and self._load.erasure else None)
         self._actors.start("a merge that nobody waits for", self._walk_away)
-        if self._actors.settle(settle_seconds) & floods.settle(3 * settle_seconds):
+        if self._actors.settle(settle_seconds) & slow.settle(3 * settle_seconds):
             self._actors.start("dropping the tables", self._drop_all)
             if self._actors.settle(settle_seconds) and self._store:
                 self._await_empty(self._store, settle_seconds)
@@ -152,14 +155,18 @@ class Workload:
     def _draw_checkpointed(self) -> Table:
         return random.choice([*self._busy, self._recycled])
 
-    def _start_floods(self, settle_seconds: float) -> Actors:
-        floods = Actors(self._client)
+    def _start_slow_actors(self, settle_seconds: float) -> Actors:
+        slow = Actors(self._client)
         for index in range(self._load.floods):
             from history_check.load import flood  # it needs Arrow and the Python client
 
             namespace, breaks = f"{self._namespace}_flood_{index}", self._load.breaks_tables
-            floods.start("a flood", partial(flood.run, self._client, flood.Plan(namespace, breaks, settle_seconds)))
-        return floods
+            slow.start("a flood", partial(flood.run, self._client, flood.Plan(namespace, breaks, settle_seconds)))
+        if self._load.vault:
+            lasting = [table for table in self._all() if table.name != self._recycled.name]
+            drill = Drill(self._client, self._load.vault, self._busy[-1], lasting, self._pruned)
+            slow.repeat("backups and restores", 1, 10, drill.run)
+        return slow
 
     def _start_actors(self) -> None:
         for table in self._heavily_written():
@@ -425,11 +432,11 @@ class Workload:
         sent = self._client.recorder.now()
         while True:
             found = set(self._versions.list_objects(store.url))
-            late = found & store.late_writes()
-            if found == late or time.monotonic() > deadline:
+            late = {key: at for key, at in store.late_writes().items() if key in found}
+            if found == late.keys() or time.monotonic() > deadline:
                 break
             time.sleep(2)
-        reply = {"result": "keys", "keys": sorted(found - late), "late": sorted(late)}
+        reply = {"result": "keys", "keys": sorted(found - late.keys()), "late": late}
         self._client.recorder.add("leftovers", sent, {}, reply)
 
 

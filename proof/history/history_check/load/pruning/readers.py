@@ -24,7 +24,7 @@ class Readers:
     def scan(self, base_only: bool = False) -> Json:
         body = {"base_only": base_only}
         path = f"/v1/tables/{self._table.name}/scan"
-        return self._client.fetch("survey", self._table.request("survey", **body), path, body, _surveyed)
+        return self._client.fetch("survey", self._table.request("survey", **body), path, body, surveyed)
 
     def tally(self) -> Json:
         """By a count, or by the table's figures."""
@@ -78,10 +78,10 @@ class Readers:
         return reply | asked | {"earlier_done": earlier["done"]}
 
     def _scan_pinned(self, node: str, receipt: Json, body: Json) -> Json:
-        return self._client.wire.send(node, f"/v1/tables/{reads.pinned_name(receipt)}/scan", body, _surveyed)
+        return self._client.wire.send(node, f"/v1/tables/{reads.pinned_name(receipt)}/scan", body, surveyed)
 
 
-def _surveyed(content: bytes) -> Json:
+def surveyed(content: bytes) -> Json:
     return marked.survey([json.loads(line) for line in content.splitlines()])
 
 

@@ -1,0 +1,44 @@
+"""Backs the local cluster up and restores it, with the commands of docs/backup.md."""
+
+import itertools
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from history_check.cluster import Cluster
+from history_check.load.wire import Wire
+from history_check.record import NO_REPLY, Json
+
+BACKUP = "s3://vault/history"
+NOT_FINISHED_YET = 75
+
+
+class LocalVault:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._stores = (f"s3://vault/restored-{index}" for index in itertools.count())
+        self._store = next(self._stores)
+
+    def back_up(self, killed_after: float | None) -> Json:
+        cluster = self._cluster
+        source = [f"--store={cluster.store}", f"--endpoint={cluster.endpoints}"]
+        return self._run(["backup", *source, f"--to={BACKUP}"], killed_after)
+
+    def restore(self, killed_after: float | None) -> Json:
+        return self._run(["restore", f"--from={BACKUP}", f"--store={self._store}"], killed_after)
+
+    @contextmanager
+    def serving(self) -> Iterator[Wire]:
+        store, self._store = self._store, next(self._stores)
+        with self._cluster.another(store) as url:
+            yield Wire([url], self._cluster.token, self._cluster.ca_file)
+
+    def _run(self, arguments: list[str], killed_after: float | None) -> Json:
+        try:
+            self._cluster.command(arguments, killed_after)
+        except subprocess.TimeoutExpired:
+            return {"result": NO_REPLY, "message": "killed"}
+        except subprocess.CalledProcessError as failure:
+            code = "unavailable" if failure.returncode == NOT_FINISHED_YET else f"exit_{failure.returncode}"
+            return {"result": "error", "code": code, "message": failure.output[-2000:]}
+        return {"result": "done"}
