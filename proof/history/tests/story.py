@@ -17,6 +17,8 @@ DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
 OUTPUT = {"table": "web.visits", "table_id": "visits-id"}
 SMALL, STAGED, OUSTED = [6, 1, 1, 66], [7, 4, 4, 77], [8, 2, 2, 88]
+HOOKS = {"table": "web.hooks", "table_id": "hooks-id"}
+POSTED, OTHER_ROWS = [10, 2, 2, 100], [11, 1, 1, 110]
 PRUNED = {"table": "shop.orders", "table_id": "orders-id"}
 # The field 6 is renamed, the field 7 is dropped, and then its name is used again.
 FIELDS = [{"a": 6, "b": 7}, {"c": 6, "b": 7}, {"c": 6}, {"c": 6, "b": 8}]
@@ -82,6 +84,7 @@ class Story(dict[str, Event]):
         self._remove_rows()
         self._change_columns()
         self._expire_rows()
+        self._post_rows()
         self._restore()
         self._add("placers", "placers", {}, {"placers": ["b"], "named": ["b"]})
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
@@ -222,6 +225,19 @@ class Story(dict[str, Event]):
         self._add("retention", "retention", PRUNED | {"keep_seconds": 32})
         self._survey("after the retention", survey(13, 32, 42, 53, 84, fields={"c": 6}))
 
+    def _post_rows(self) -> None:
+        self._add("create the hooks", "create_table", HOOKS, {"result": "table"})
+        self._post("post", POSTED, {"result": "appended", "rows": 2})
+        self._post("repeated post", POSTED, {"result": "appended", "rows": 2})
+        self._post("unanswered rival", OTHER_ROWS, {"result": "no_reply"})
+        self._post("rival post", OTHER_ROWS, error("key_reused"))
+        self._scan("scan of the posts", POSTED, table=HOOKS["table"])
+
+    def _post(self, name: str, batch: list[int], reply: Json) -> None:
+        place = {"stream": f"post-{batch[0]}", "life": 0, "token": None, "offset": 0, "key": "k"}
+        contents = {"batch": batch[0], "count": batch[1], "digest": batch[3], "spoiled": False}
+        self._add(name, "post", HOOKS | place | contents, reply)
+
     def _restore(self) -> None:
         """The first position is from before the backup, and the second from after it."""
         positions = [rows(SECOND, UNKNOWN) | {"taken": 0, "earlier": [FIRST]}, error("bad_position") | {"taken": 999}]
@@ -232,7 +248,13 @@ class Story(dict[str, Event]):
         self._add("restored orders", "restored", request, survey(13, 32, 42, 53, 84))
 
     def _restored(self, name: str, table: Json, *batches: list[int], **lists: list[Json]) -> None:
-        rest = {"merged": rows(*batches)["batches"], "streams": [], "transactions": [], "positions": []}
+        rest = {
+            "merged": rows(*batches)["batches"],
+            "streams": [],
+            "transactions": [],
+            "positions": [],
+            "repeats": ["appended"],
+        }
         self._add(name, "restored", table, rows(*batches) | rest | lists)
 
     def _put(self, name: str, *ids: int, picked: Json | None = None) -> None:

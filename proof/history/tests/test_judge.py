@@ -9,7 +9,9 @@ import pytest
 from story import (
     FENCED,
     FIRST,
+    OTHER_ROWS,
     OUSTED,
+    POSTED,
     REFUSED,
     SECOND,
     SMALL,
@@ -136,6 +138,13 @@ LIES: list[tuple[str, str, Lie]] = [
     ("RestoresKeepRemovals", "a kept row is not restored", holds("restored orders", 32, 42, 53, 84)),
     ("RestoresKeepRemovals", "a former retention is restored", holds("restored orders", 13, 32, 42, 53)),
     ("RestoresKeepRemovals", "a kept row is restored twice", holds("restored orders", 13, 13, 32, 42, 53, 84)),
+    ("RestoresAreExact", "a key's digest is not restored", says("restored", repeats=["key_reused"])),
+    ("AcknowledgedRowsAppearOnce", "a post is lost", replies("scan of the posts", rows())),
+    ("NoInventedRows", "a repeated post is stored again", replies("scan of the posts", rows([10, 4, 2, 200]))),
+    ("KeysHoldOnePost", "other rows pass for a repeat", replies("rival post", {"result": "appended", "rows": 1})),
+    ("KeysHoldOnePost", "both rivals are stored", replies("scan of the posts", rows(POSTED, OTHER_ROWS))),
+    ("KeysHoldOnePost", "a true repeat is refused", replies("repeated post", error("key_reused"))),
+    ("KeysHoldOnePost", "a repeat gets another answer", says("repeated post", rows=0)),
     ("CheckpointCoversEarlierWrites", "an old receipt", says("checkpoint", receipt=receipt("v1", 3))),
     ("CheckpointCoversEarlierWrites", "the base falls short later", replies("base scan", rows(FIRST))),
     ("FreshLookUpsCoverEarlierWrites", "a stale version", replies("fresh look-up", version("v1", 1))),
@@ -280,7 +289,9 @@ def test_a_scan_may_miss_a_write_that_it_overlaps() -> None:
     assert failed(story) == []
 
 
-@pytest.mark.parametrize(("outcome", "failures"), [("no_reply", []), ("appended", ["OffsetsAreExact", "RestoresAreExact"])])
+@pytest.mark.parametrize(
+    ("outcome", "failures"), [("no_reply", []), ("appended", ["OffsetsAreExact", "RestoresAreExact"])]
+)
 def test_an_overtaken_empty_batch_may_be_lost_only_if_unacknowledged(outcome: str, failures: list[str]) -> None:
     story = Story()
     overtaking = story["unknown append"]

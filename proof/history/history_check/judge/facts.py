@@ -151,7 +151,7 @@ class Facts:
                 table.create_sent = min(table.create_sent, event.sent)
 
     def _find_batches(self) -> None:
-        for event in self.of("append") + self.of("commit"):
+        for event in self.of("append") + self.of("commit") + self.of("post"):
             batches = self.table_of(event).batches
             bit = 1 << len(batches) if event.request["count"] else 0
             batches.setdefault(event.request["batch"], Batch(event.request, bit)).copies.append(event)

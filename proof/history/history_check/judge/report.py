@@ -5,7 +5,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
-from history_check.judge import checkpoints, columns, history, removals, restores, service, transactions, waits, writes
+from history_check.judge import (
+    checkpoints,
+    columns,
+    history,
+    posts,
+    removals,
+    restores,
+    service,
+    transactions,
+    waits,
+    writes,
+)
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -29,6 +40,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         writes.lower_epochs_are_fenced,
         writes.late_opens_are_fenced,
         writes.jobs_resume_where_they_stopped,
+        posts.keys_hold_one_post,
         restores.restores_are_exact,
         restores.restores_keep_positions,
         restores.restores_keep_removals,
@@ -158,6 +170,9 @@ def _coverage(facts: Facts) -> list[str]:
         "of them beside other calls": len({each["batch"] for each in gathered}),
         "rows": sum(acknowledged.values()),
         "appends fenced": sum(1 for event in appends if event.outcome == "stream_fenced"),
+        "posts": len({event.request["batch"] for event in facts.of("post", "appended")}),
+        "copies of posts": len(facts.of("post")),
+        "of them refused for their keys": len(facts.of("post", "key_reused")),
         "commits": len(commits),
         "of them with parts": sum(1 for each in commits.values() if each["parts"]),
         "commits fenced": len({event.request["batch"] for event in facts.of("commit", "transaction_fenced")}),

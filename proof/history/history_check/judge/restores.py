@@ -17,7 +17,9 @@ def restores_are_exact(facts: Facts) -> Cases:
         event = read.event
         yield table.lacks(event, read.held, table.acknowledged.before(event.sent))
         same = sorted(event.reply["merged"]) == sorted(event.reply["batches"])
-        yield None if same else f"{event} has other rows after a checkpoint"
+        yield None if same else f"{event} has other rows after repeated posts and a checkpoint"
+        for answer in event.reply["repeats"]:
+            yield None if answer == "appended" else f"{event} answered a repeated post with {answer}"
         yield from _streams_match(facts, table, read)
         held = [each.request for each in table.commits if each.bit & read.held]
         wanted = [(each["number"], each["cursor"]) for each in held[-1:]]

@@ -38,6 +38,7 @@ ANSWERS = {
     "open_transaction": {"opened"},
     "stage": {"part"},
     "commit": {"appended", "transaction_fenced", "commit_forgotten"},
+    "post": {"appended", "key_reused", "no_such_table"},
     "status": {"status"},
 }
 OF_PRUNED_TABLES = {

@@ -11,6 +11,7 @@ from typing import Protocol
 
 from history_check.load import checkpoints, reads
 from history_check.load.client import Client
+from history_check.load.posts import Post, Poster
 from history_check.load.pruning.readers import surveyed
 from history_check.load.tables import Table
 from history_check.load.wire import Wire
@@ -27,13 +28,16 @@ class Vault(Protocol):
 
 
 class Drill:
-    def __init__(self, client: Client, vault: Vault, followed: Table, tables: list[Table], pruned: list[Table]) -> None:
+    def __init__(
+        self, client: Client, vault: Vault, poster: Poster, followed: Table, tables: list[Table], pruned: list[Table]
+    ) -> None:
         self._client, self._recorder, self._vault = client, client.recorder, vault
+        self._poster = poster
         self._followed, self._tables, self._pruned = followed, tables, pruned
 
     def run(self) -> None:
         """What the new cluster holds is recorded with the times of its backup, as a read of the old one."""
-        positions = [self._take_a_position()]
+        positions, posts = [self._take_a_position()], self._poster.acknowledged
         rival = self._client.spawn(partial(self._abandon_by_chance, "backup", self._vault.back_up))
         rival.join(random.uniform(0, 10))
         began = self._finish("backup", self._vault.back_up)
@@ -45,7 +49,8 @@ class Drill:
         self._finish("restore", self._vault.restore)
         with self._vault.serving() as wire:
             for table in self._tables:
-                reply = _contents(wire, table, positions if table is self._followed else [])
+                own = [each for each in posts if each.request["table_id"] == table.id]
+                reply = _contents(wire, table, positions if table is self._followed else [], own)
                 self._recorder.write(replace(backup, request=table.request("restore"), reply=reply))
             for table in self._pruned:
                 reply = _ask(wire, table.name, "scan", {"base_only": False}, surveyed)
@@ -75,20 +80,26 @@ class Drill:
                 raise RuntimeError(f"the {kind} gave {reply}")
 
 
-def _contents(wire: Wire, table: Table, positions: list[Json]) -> Json:
+def _contents(wire: Wire, table: Table, positions: list[Json], posts: list[Post]) -> Json:
+    """Posts from before the backup are repeated between its two reads, and must add nothing."""
     ask = partial(_ask, wire, table.name)
     rows = ask("scan", {"base_only": False}, reads.scanned)
+    repeats = [outcome(_insist(partial(each.send, wire, wire.nodes[0]))) for each in posts]
     pinned = partial(_ask, wire, reads.pinned_name(ask("checkpoint", {}, json.loads)), "scan")
     return rows | {
         "streams": ask("streams", None, json.loads)["streams"],
         "transactions": ask("transactions", None, json.loads)["transactions"],
+        "repeats": repeats,
         "merged": pinned({"format": "jsonl"}, reads.scanned)["batches"],
         "positions": [each | pinned({"since": each["position"]}, reads.scanned) for each in positions],
     }
 
 
 def _ask(wire: Wire, table: str, route: str, body: Json | None, parse: Callable[[bytes], Json]) -> Json:
-    send = partial(wire.send, wire.nodes[0], f"/v1/tables/{table}/{route}", body, parse)
+    return _insist(partial(wire.send, wire.nodes[0], f"/v1/tables/{table}/{route}", body, parse))
+
+
+def _insist(send: Callable[[], Json]) -> Json:
     while outcome(reply := send()) in UNKNOWN_OUTCOMES - {MALFORMED, "internal"}:
         time.sleep(0.3)
     return reply

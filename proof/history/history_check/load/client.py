@@ -95,7 +95,8 @@ class Client:
     def _send(self, calls: list[Call], node: str, direct: bool) -> list[Json]:
         events = [self.recorder.begin(each["op"], _without_rows(each) | note, node, direct) for each, note in calls]
         body = {"calls": [request for request, _ in calls]}
-        answer = self.wire.send(node, "/v1/calls", body, partial(_replies, len(calls)), direct)
+        routing = {"Tidewater-Routing": "direct"} if direct else {}
+        answer = self.wire.send(node, "/v1/calls", body, partial(_replies, len(calls)), routing)
         replies: list[Json] = answer.get("replies") or [answer] * len(calls)
         for (request, _), event, reply in zip(calls, events, replies, strict=True):
             self.recorder.finish(event, reply)

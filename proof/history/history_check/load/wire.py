@@ -23,10 +23,15 @@ class Wire:
         self._idle: dict[str, deque[http.client.HTTPConnection]] = {node: deque() for node in nodes}
 
     def send(
-        self, node: str, path: str, body: Json | bytes | None, parse: Callable[[bytes], Json], direct: bool = False
+        self,
+        node: str,
+        path: str,
+        body: Json | bytes | None,
+        parse: Callable[[bytes], Json],
+        headers: Json | None = None,
     ) -> Json:
         """POSTs `body`, or GETs without one. Every failure comes back as a reply."""
-        headers = self._headers | ({"Tidewater-Routing": "direct"} if direct else {})
+        headers = self._headers | (headers or {})
         connection = self._connection(node)
         try:
             connection.request(

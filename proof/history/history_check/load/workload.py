@@ -14,6 +14,7 @@ from history_check.load.actors import Actors
 from history_check.load.backups import Drill, Vault
 from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
+from history_check.load.posts import Poster
 from history_check.load.pruning.run import Pruning
 from history_check.load.rows import next_batch_id
 from history_check.load.tables import Table
@@ -60,7 +61,7 @@ class Load:
     merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
     erasure: bool  # and so is their `history`
     until_stopped: bool = False  # `seconds` then only paces the splits
-    batch_jobs: bool = True  # an older build has no positions or transactions
+    batch_jobs: bool = True  # an older build has no positions, transactions or posts
     prunes: bool = True  # nor can it remove rows or columns
     vault: Vault | None = None
 
@@ -94,6 +95,7 @@ class Workload:
         self._outputs = [self._table("output", 1), self._table("wide_output", 3, ["part"])] if load.batch_jobs else []
         self._pruning = Pruning(client, self._namespace, self._versions) if load.prunes else None
         self._pruned = self._pruning.tables if self._pruning else []
+        self._poster = Poster(client, [*self._busy, self._unhurried])
         self._large_job = ByLibrary(client)
         self._recycled = self._table("recycled", 2)
         self._abandoned = self._table("abandoned", 2)
@@ -164,7 +166,7 @@ class Workload:
             slow.start("a flood", partial(flood.run, self._client, flood.Plan(namespace, breaks, settle_seconds)))
         if self._load.vault:
             lasting = [table for table in self._all() if table.name != self._recycled.name]
-            drill = Drill(self._client, self._load.vault, self._busy[-1], lasting, self._pruned)
+            drill = Drill(self._client, self._load.vault, self._poster, self._busy[-1], lasting, self._pruned)
             slow.repeat("backups and restores", 1, 10, drill.run)
         return slow
 
@@ -197,6 +199,7 @@ class Workload:
         self._actors.repeat("asking for the placer", 1, 2, partial(self._client.impatiently, reads.find_placer))
         if self._load.batch_jobs:
             self._start_batch_jobs()
+            self._actors.repeat("posts", 3, 0.5, self._poster.post)
         if self._pruning:
             self._pruning.start(self._actors)
         if self._load.ballast:

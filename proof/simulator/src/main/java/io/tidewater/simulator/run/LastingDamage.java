@@ -1,10 +1,10 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
-import io.tidewater.api.table.Generation;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
