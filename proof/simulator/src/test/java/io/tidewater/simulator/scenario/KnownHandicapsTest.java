@@ -1,5 +1,6 @@
 package io.tidewater.simulator.scenario;
 
+import java.util.concurrent.CompletableFuture;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -35,6 +36,23 @@ class KnownHandicapsTest {
         assertSoftly(fault -> fault.assertThat(cut.count(Counters.Count.CLAIMS_LOST))
                 .as("shards given up")
                 .isPositive());
+    }
+
+    @Test
+    @ExpectedToFail(value = "It passes for the last to work off a shared backlog", withExceptions = MultipleFailuresError.class)
+    void aNodeThatStaysSlowWhenTheOthersRecoverIsRelievedAsSoonAsAny() {
+        var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32);
+        List<Client.Writer> writers = IntStream.range(0, 24).mapToObj(i -> story.open("job-" + i)).toList();
+        var slow = sentBy(story.owner());
+        story.hold(slow.and(story.logging(LogRecord.Append.class)));
+        var shared = story.hold(slow.negate().and(story.logging(LogRecord.Append.class)));
+        var written = writers.stream().map(writer -> writer.append(1)).toList();
+        story.pass(20);
+
+        shared.lift();
+        story.pass(10);
+
+        assertSoftly(fault -> fault.assertThat(written).allMatch(CompletableFuture::isDone));
     }
 
     @Test

@@ -1,5 +1,11 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.cluster.Client;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import io.tidewater.api.table.TableName;
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -34,6 +40,65 @@ class KnownStoreTroubleTest {
         assertSoftly(fault -> fault.assertThat(dataFilesIn(story))
                 .as("files after 180 retention periods")
                 .isEqualTo(live));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A dropped table's folders are emptied once", withExceptions = MultipleFailuresError.class)
+    void soIsOneThatLandsSoonerInADroppedTablesFolder() {
+        var story = new Story();
+        story.write(1);
+        var late = story.hold(uploading(ToyLake.DATA_SUFFIX));
+        var checkpoint = story.client.checkpoint(ORDERS);
+        story.untilHit(late);
+        late.stopMatching();
+        story.restartOwner();
+        story.await(checkpoint);
+        story.await(story.client.drop(ORDERS));
+        story.pass(10);
+        assertThat(dataFilesIn(story)).isEmpty();
+
+        late.lift();
+        story.pass(180);
+
+        assertSoftly(fault -> fault.assertThat(dataFilesIn(story)).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A log leaves a bucket by a link in that bucket", withExceptions = MultipleFailuresError.class)
+    void aLogLeavesABucketThatIsDown() {
+        var story = new Story();
+        Client.Writer writer = story.open("job");
+        story.await(writer.append(1));
+        int bucket = story.cluster.store().bucketOf(story.manifest().folder().log());
+        story.when(request -> story.cluster.store().bucketOf(request.key()) == bucket, Fate.FAILS);
+
+        var written = writer.append(1);
+        story.pass(120);
+
+        assertSoftly(fault -> fault.assertThat(written).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(value = "Removals queue with maintenance", withExceptions = MultipleFailuresError.class)
+    void aSmallDeleteDoesNotWaitForAnotherTablesRewrite() {
+        var story = new Story();
+        story.write(1);
+        story.checkpoint();
+        List<TableName> others = IntStream.range(0, 8).mapToObj(n -> new TableName("shop", "t" + n)).toList();
+        for (TableName table : others) {
+            story.await(story.client.createTable(table, 1));
+            story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1)));
+            story.await(story.client.checkpoint(table));
+        }
+        var rewrite = story.hold(uploading(ToyLake.DATA_SUFFIX));
+        story.await(story.client.addColumn(ORDERS));
+        story.untilHit(rewrite);
+
+        var deletes = others.stream().map(table -> story.client.delete(table, 0, Integer.MAX_VALUE)).toList();
+        story.pass(20);
+
+        assertThat(deletes).noneMatch(CompletableFuture::isCompletedExceptionally);
+        assertSoftly(fault -> fault.assertThat(deletes).allMatch(CompletableFuture::isDone));
     }
 
     private static List<String> dataFilesIn(Story story) {

@@ -1,5 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +56,18 @@ class LongLifeTest {
 
         assertThat(sendAtTheStart("job", 64)).extracting("code").isEqualTo(ErrorCode.OFFSET_OVERLAP);
         assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A stream keeps only its last batch's digest", withExceptions = MultipleFailuresError.class)
+    void otherRowsInPlaceOfAnEarlierBatchAreRefused() {
+        Client.Writer writer = story.open("job");
+        story.await(writer.append(5));
+        story.await(writer.append(5));
+
+        Reply reply = sendAtTheStart("job", 64);
+
+        assertSoftly(fault -> fault.assertThat(reply).isInstanceOf(Reply.Failure.class));
     }
 
     private Reply resendFirstBatchAs(String stream) {

@@ -1,5 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +87,18 @@ class RenewalTest {
         story.pass(2);
 
         assertThat(second).isCompleted();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Otherwise a large table would be unreadable for hours", withExceptions = MultipleFailuresError.class)
+    void noReaderIsGivenTheOlderFilesHoweverLongTheRewrite() {
+        story.hold(uploading(REWRITTEN_FILE));
+
+        var misled = ask(Reader.CHECKPOINT).thenApply(RenewalTest::isOutdated);
+        story.pass(20);
+
+        assertThat(misled).isNotCompletedExceptionally();
+        assertSoftly(fault -> fault.assertThat(misled.getNow(false)).isFalse());
     }
 
     @Test
