@@ -28,3 +28,6 @@ the ration decides by it which logged opens count, and old logs must replay alik
 **Left.** Offsets inside the last batch, and older ones, prove nothing, and are taken for repeats.
 
 **Tests.** `RepeatsTest` and `ConnectionTest` for the three ways in, `BatchDigestTest` for what may and may not differ, and `LongLifeTest` across a trim, a split and a takeover.
+
+**Later.** The reply to such a repeat now says `unverified`. It cannot be refused, since a writer with several batches in flight is told to send again from the oldest, and released clients do.
+Digests of more batches would only move the edge, and cost memory in every stream. On a connection that reply is a JSON frame, which released clients read for any call.

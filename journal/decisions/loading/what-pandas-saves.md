@@ -47,3 +47,8 @@ follow the same rule. A struct column of Arrow does not, since its writer has al
 A part with no bytes, no header or no columns gives no rows. A CSV file that is named alone is still refused, since a failed
 export looks the same, and so is a `.gz` of no bytes. A header with unknown names and no rows may be a row without a header,
 so it stays refused too.
+
+## Later: the lone row is refused
+
+The limit above stored one row as several, on no better evidence than a missing line break, which `curl -d` and `json.dumps` leave out too. With only `string` columns both readings are valid, so that input is now
+refused, with the cure for each. The price is that a frame of nothing but text must be saved with `orient="records"`.

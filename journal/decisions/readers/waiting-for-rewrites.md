@@ -61,3 +61,6 @@ within ten of the lowest integer are hit. Rounding the width silently would give
 
 **Declaring every decimal with 38 digits** would keep a running Spark stream from nulling a widened value. But every reader would see `decimal(38,2)` where it was promised
 `decimal(9,2)`, Spark's arithmetic would lose scale, and existing tables would need the very widening that it avoids. Both faults show on Iceberg's own tables.
+
+**Holding readers until an old release's files are rewritten** was weighed again, and not built. Nearly every table has a `double`, so each large one would be unreadable for hours after the upgrade, by every engine,
+for a fault in two kinds of Spark filter. `RenewalTest` has the case as expected to fail.

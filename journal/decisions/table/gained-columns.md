@@ -1,5 +1,7 @@
 # Columns that writers bring, without a rewrite for each
 
+The pauses that this entry chose [were later removed](#the-pauses-were-removed).
+
 ## The problem
 
 One new field from a producer sent every row to the dead letters. [An unreleased change](schema-drift.md) let a table gain such columns, and
@@ -36,3 +38,15 @@ goes, and a value may itself be an iterator, which a second reading would find e
 again, from its tagged form, and the pieces before it are moved to the later schema by a node.
 
 A name with only nulls is ignored on every table. Otherwise a producer's first `"discount": null` would either be refused or make a text column.
+
+## The pauses were removed
+
+They gave wrong rows for up to 30 days on a table of any size, even one whose rewrite takes a second, and no receipt showed it. A gained column now counts as an added one: changes that come close together
+share a rewrite, and the first reader waits for it. The pauses are in the history before "Give older files a gained column without a pause".
+
+| option | why not |
+| --- | --- |
+| A reader ends the pause | Nearly every table is checkpointed every ten minutes, so the same rewrites would need more state |
+| Pauses only for large tables | Those would stay wrong for weeks, and not for the hours of a rewrite |
+
+The price is the first row of the table above: a `write` token can cause up to 200 rewrites in the life of a table that has opted in. They run below every checkpoint.

@@ -1,6 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import java.util.concurrent.CompletableFuture;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -13,6 +12,7 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.SimulatedStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -39,10 +39,13 @@ class KnownHandicapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It passes for the last to work off a shared backlog", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(
+            value = "It passes for the last to work off a shared backlog",
+            withExceptions = MultipleFailuresError.class)
     void aNodeThatStaysSlowWhenTheOthersRecoverIsRelievedAsSoonAsAny() {
         var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32);
-        List<Client.Writer> writers = IntStream.range(0, 24).mapToObj(i -> story.open("job-" + i)).toList();
+        List<Client.Writer> writers =
+                IntStream.range(0, 24).mapToObj(i -> story.open("job-" + i)).toList();
         var slow = sentBy(story.owner());
         story.hold(slow.and(story.logging(LogRecord.Append.class)));
         var shared = story.hold(slow.negate().and(story.logging(LogRecord.Append.class)));

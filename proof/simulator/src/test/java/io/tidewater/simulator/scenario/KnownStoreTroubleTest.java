@@ -1,17 +1,17 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.simulator.world.Fate;
-import io.tidewater.simulator.cluster.Client;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import io.tidewater.api.table.TableName;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.api.table.TableName;
+import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Fate;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -64,7 +64,9 @@ class KnownStoreTroubleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A log leaves a bucket by a link in that bucket", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(
+            value = "A log leaves a bucket by a link in that bucket",
+            withExceptions = MultipleFailuresError.class)
     void aLogLeavesABucketThatIsDown() {
         var story = new Story();
         Client.Writer writer = story.open("job");
@@ -84,7 +86,9 @@ class KnownStoreTroubleTest {
         var story = new Story();
         story.write(1);
         story.checkpoint();
-        List<TableName> others = IntStream.range(0, 8).mapToObj(n -> new TableName("shop", "t" + n)).toList();
+        List<TableName> others = IntStream.range(0, 8)
+                .mapToObj(n -> new TableName("shop", "t" + n))
+                .toList();
         for (TableName table : others) {
             story.await(story.client.createTable(table, 1));
             story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1)));
@@ -94,7 +98,9 @@ class KnownStoreTroubleTest {
         story.await(story.client.addColumn(ORDERS));
         story.untilHit(rewrite);
 
-        var deletes = others.stream().map(table -> story.client.delete(table, 0, Integer.MAX_VALUE)).toList();
+        var deletes = others.stream()
+                .map(table -> story.client.delete(table, 0, Integer.MAX_VALUE))
+                .toList();
         story.pass(20);
 
         assertThat(deletes).noneMatch(CompletableFuture::isCompletedExceptionally);

@@ -1,10 +1,8 @@
 package io.tidewater.simulator.scenario;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
@@ -23,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Streams, schemas and manifests as time passes. */
 class LongLifeTest {

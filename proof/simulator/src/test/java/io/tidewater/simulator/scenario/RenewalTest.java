@@ -1,11 +1,9 @@
 package io.tidewater.simulator.scenario;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.TableName;
@@ -21,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** After a schema change, stock readers misread a table's older files until they are written again. */
 class RenewalTest {
@@ -90,7 +90,9 @@ class RenewalTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Otherwise a large table would be unreadable for hours", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(
+            value = "Otherwise a large table would be unreadable for hours",
+            withExceptions = MultipleFailuresError.class)
     void noReaderIsGivenTheOlderFilesHoweverLongTheRewrite() {
         story.hold(uploading(REWRITTEN_FILE));
 
