@@ -39,10 +39,6 @@ public final class WholeInput {
         this.plainBytes = Gunzip.isGzipped(bytes) ? measure() : bytes.length;
     }
 
-    public int sentBytes() {
-        return bytes.length;
-    }
-
     /** Its size once inflated. */
     public int plainBytes() {
         return plainBytes;

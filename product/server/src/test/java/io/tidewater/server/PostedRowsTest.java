@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -93,6 +94,18 @@ class PostedRowsTest {
             assertThat(refused.code()).isEqualTo("key_reused");
         }
         assertThat(first.count(table)).isEqualTo(2);
+    }
+
+    @Test
+    void aLargePostLandsOnceFromItsOwnerAndAnotherNodeAtOnce() {
+        first.createTable(table);
+        String rows = Http.rows(0, 60_000);
+        var answers = Stream.of(first, second, first, second)
+                .map(node -> CompletableFuture.supplyAsync(() -> node.with("Idempotency-Key", "large").post(path, rows), Thread::startVirtualThread))
+                .toList();
+
+        assertThat(answers).map(answer -> answer.join().ok().path("rows").asInt()).containsOnly(60_000);
+        assertThat(first.count(table)).isEqualTo(60_000);
     }
 
     @Test

@@ -51,6 +51,9 @@ import org.slf4j.LoggerFactory;
 
 /** One node of a cluster, free of threads, sockets and disks. Its methods may be called from any thread. */
 public final class Node {
+    /** Checking this much takes about half a millisecond. */
+    private static final int MOST_POSTED_BYTES_ON_LOOP = 256 << 10;
+
     private final String address;
     private final Settings settings;
     private final Environment env;
@@ -81,7 +84,7 @@ public final class Node {
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership::peersLevels);
         env.transport().admitBy(membership.handshake());
-        this.peers = new PeerTransport(address, env, membership, this::handle);
+        this.peers = new PeerTransport(address, env, membership, this::handleOwn);
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
         this.relaying = new Relaying(address, routes, env.transport(), membership.handshake());
@@ -156,8 +159,18 @@ public final class Node {
         return reply;
     }
 
+    /** A node's own calls come on the loop, which checking a large post would hold up. Unlike a stream's batch, it has no order to keep. */
+    private CompletableFuture<Reply> handleOwn(Call<?> call) {
+        if (!(call instanceof Call.Append post) || post.purpose() != Call.Append.Purpose.POST || post.rows().length <= MOST_POSTED_BYTES_ON_LOOP) {
+            return handle(call);
+        }
+        CompletableFuture<Reply> reply = Futures.pending();
+        env.background().execute(() -> prepare(new Binding(post), post, Sender.of(reply)).run());
+        return reply;
+    }
+
     /**
-     * The same for an append, in two steps. This one checks its rows, and may run beside that of the batch before. It
+     * Like {@link #handle} for an append, in two steps. This one checks its rows, and may run beside that of the batch before. It
      * gives what starts the append.
      */
     public Runnable prepare(Binding binding, Call.Append call, Sender sender) {

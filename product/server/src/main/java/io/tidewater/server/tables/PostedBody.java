@@ -68,7 +68,7 @@ record PostedBody(Exchange exchange, Caller caller, WholeInput input, DecodingMe
         return withMemory(limitBytes, () -> {
             byte[] batch = BatchCodec.encode(input.decode(schema, limitBytes));
             BatchCodec.checkSize(batch.length);
-            exchange.countBytes(batch.length - input.sentBytes());
+            exchange.countBytes(batch.length - input.plainBytes());
             return batch;
         });
     }

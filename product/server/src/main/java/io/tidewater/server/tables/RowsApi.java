@@ -68,6 +68,8 @@ public final class RowsApi {
         byte[] bytes = bodyOf(exchange);
         WholeInput input = exchange.await(CompletableFuture.supplyAsync(
                 () -> new WholeInput(how.format(), bytes, how.csv(), how.reading()), bulk));
+        // Counted as if it had come plain, so that a busy node refuses it before the work of decoding.
+        exchange.countBytes(input.plainBytes() - bytes.length);
         Caller caller = client.caller(exchange);
         try {
             long rows = exchange.await(
