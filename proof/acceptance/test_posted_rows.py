@@ -18,6 +18,7 @@ from repairs import stop_nodes
 
 TABLE, VAULT, NEW = "shop.hooks", "s3://lake/vault", "s3://lake/new"
 ROWS_EACH = 3
+TABLETS = 16  # So that every shard, and so each node, has one.
 
 
 def status_of_post(url: str, key: int, first_id: int, table: str = TABLE) -> int | None:
@@ -65,12 +66,11 @@ def post_through_a_kill(frail: FrailCluster) -> int:
             key = next(keys)
             statuses.append(post(frail.urls, key, key * ROWS_EACH))
 
-    owner = frail.json("status", TABLE)["tablets"][0]["owner"]
     with ThreadPoolExecutor(8) as pool:
         senders = [pool.submit(keep_posting) for _ in range(8)]
         try:
             wait_until(lambda: len(statuses) >= 40, "posts before the kill")
-            frail.nodes[frail.urls.index(owner)].kill()
+            frail.nodes[0].kill()
             before = len(statuses)
             wait_until(lambda: len(statuses) >= before + 40, "posts after the kill")
         finally:
@@ -92,7 +92,7 @@ def test_posts_land_once_through_a_kill_and_restores(frail: FrailCluster, tmp_pa
     frail.start_nodes()
     run_the_recipe(frail, tmp_path)
 
-    frail.run("table", "create", TABLE, "--columns", "gone string, id long", "--tablets", 3)
+    frail.run("table", "create", TABLE, "--columns", "gone string, id long", "--tablets", TABLETS)
     frail.run("table", "drop-column", TABLE, "gone", "--yes")
     keys = post_through_a_kill(frail)
     assert_repeats_add_nothing(frail, keys, TABLE)

@@ -1,6 +1,5 @@
 package io.tidewater.server;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -101,10 +101,13 @@ class PostedRowsTest {
         first.createTable(table);
         String rows = Http.rows(0, 60_000);
         var answers = Stream.of(first, second, first, second)
-                .map(node -> CompletableFuture.supplyAsync(() -> node.with("Idempotency-Key", "large").post(path, rows), Thread::startVirtualThread))
+                .map(node -> CompletableFuture.supplyAsync(
+                        () -> node.with("Idempotency-Key", "large").post(path, rows), Thread::startVirtualThread))
                 .toList();
 
-        assertThat(answers).map(answer -> answer.join().ok().path("rows").asInt()).containsOnly(60_000);
+        assertThat(answers)
+                .map(answer -> answer.join().ok().path("rows").asInt())
+                .containsOnly(60_000);
         assertThat(first.count(table)).isEqualTo(60_000);
     }
 

@@ -161,11 +161,15 @@ public final class Node {
 
     /** A node's own calls come on the loop, which checking a large post would hold up. Unlike a stream's batch, it has no order to keep. */
     private CompletableFuture<Reply> handleOwn(Call<?> call) {
-        if (!(call instanceof Call.Append post) || post.purpose() != Call.Append.Purpose.POST || post.rows().length <= MOST_POSTED_BYTES_ON_LOOP) {
+        if (!(call instanceof Call.Append post)
+                || post.purpose() != Call.Append.Purpose.POST
+                || post.rows().length <= MOST_POSTED_BYTES_ON_LOOP) {
             return handle(call);
         }
         CompletableFuture<Reply> reply = Futures.pending();
-        env.background().execute(() -> prepare(new Binding(post), post, Sender.of(reply)).run());
+        env.background()
+                .execute(
+                        () -> prepare(new Binding(post), post, Sender.of(reply)).run());
         return reply;
     }
 
