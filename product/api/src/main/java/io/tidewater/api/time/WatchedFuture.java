@@ -113,7 +113,7 @@ final class WatchedFuture<T> extends CompletableFuture<T> {
         return super.exceptionallyAsync(new WatchedFunction<>(step), executor);
     }
 
-    /** Its kinds are classes because a node's compiler makes each capturing lambda by a native call (see node.options). */
+    /** Its kinds are classes, so that a step costs one object where lambdas would make up to three. */
     private abstract static class Watched<A, B, R> {
         abstract R take(A one, B other);
 

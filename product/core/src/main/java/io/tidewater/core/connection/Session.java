@@ -130,13 +130,7 @@ public final class Session {
 
         @Override
         public void answer(Reply outcome) {
-            // Not a lambda, which would cost a native call (see node.options).
-            sessions.post(new Runnable() {
-                @Override
-                public void run() {
-                    ended(Unanswered.this, outcome);
-                }
-            });
+            sessions.post(() -> ended(this, outcome));
         }
 
         @Override

@@ -48,14 +48,9 @@ final class Inbox {
         }
     }
 
-    /** What calls {@link #runSoon} later. It is no lambda, which would cost a native call (see node.options). */
+    /** What calls {@link #runSoon} later. */
     Runnable sendingSoon(Runnable task) {
-        return new Runnable() {
-            @Override
-            public void run() {
-                runSoon(task);
-            }
-        };
+        return () -> runSoon(task);
     }
 
     /** Runs what is waiting. On the loop. */
