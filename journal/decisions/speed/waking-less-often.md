@@ -48,7 +48,7 @@ every three or six seconds,** and the scheduler's count for each thread was sort
 - My first version also held those of a client that had further appends under way. `FloodTest` then found two namespaces' shares uneven, at 0.42. Such a client may be waiting for its allowance, so it keeps the short hold.
 - **Polling.** A relay's timer made it write at every second poll. Now it only keeps 3 ms between writes, so with polls of 8 ms it writes as often as before, and at once.
 - **Read-backs** went from the log's store thread to an upload thread and back. They were also what kept the upload pools warm before a node's first pack, so they still tell those pools.
-- **The mask.** In a loop, 10 kB took 995 ns under a node's flags and 515 under the JVM's own. Through a `VarHandle` it takes 411 and 212. A loop over two byte arrays took 354 under the JVM's flags, and **14,900** under a node's.
+- **The mask.** In a loop, 10 kB took 995 ns with trap limits of 0 and less inlining, and 515 under the JVM's own flags. Through a `VarHandle` it takes 411 and 212. A loop over two byte arrays took 354 under the JVM's flags, and **14,900** under those others.
 
 ## Together
 
@@ -64,13 +64,16 @@ Alternating whole runs at a fifth, over their last 30 steady seconds. The new bu
 Against the loop, sockets and the store fell by 4 to 13%. The raw figures show no gain. The last column is worse in both pairs, and is set by one second in which four cores serve a burst, its load and its store.
 A third run of the old build had 693 there.
 
+The whole `dense` on quiet Zen 3 machines took **3.15 to 3.45 cores** with these changes, and 3.3 to 3.5 in an earlier series without them. Append p50 rose from about 155 to 181 ms, and p99 was 320.
+So they gain about 0.1 cores, within the spread of runs, where my arithmetic above promised 0.35. The two series did not alternate, and I do not know where the rest went. Giving the JVM its own trap limits back then gave 2.82 to 2.96.
+
 ## What gained too little
 
 | idea | result |
 | --- | --- |
 | "Read the answers to a sweep's touches together" | The upload threads took 130 without it and 130 with it. Keeping connections warm is most of the 54 that they still take |
 | "Hash plain columns in a loop of their own" | 163 ns a row against 186, in one noisy pair. That is 0.01 cores, for a rule written twice |
-| the JVM's own trap limits | 1,091 against 1,242 outside the compilers, while Zstandard, as a control, fell by 5%. The compilers took a quarter more. [The burst](cold-jvm.md) decides this flag |
+| the JVM's own trap limits | 1,091 against 1,242 outside the compilers, while Zstandard, as a control, fell by 5%. The compilers took a quarter more. This understated their gain at the whole load, and a node now has them |
 | those limits with `-XX:-C1ProfileBranches`, in training too | 1,249. I hoped to keep untaken branches and regain vectorized loops. A loop did gain, but the compiler was still at 0.97 cores after a minute |
 | fewer log objects, written on a fixed beat | In a model, one in 120 ms has a p99 of 270 ms against 261, for 14% fewer. A beat of 100 ms gives 254, for 3% more. Not built |
 | large jobs go straight from 32 KiB a second | About 25 by arithmetic, for more handshakes after a takeover. Not built |
