@@ -74,7 +74,7 @@ My guess is the excuse for a node that is short of memory.
 
 ## Still open
 
-- None of this has run on real nodes. By their logged figures, the 13 later verdicts all came without room, and would each have needed the others to be back first.
+- On real nodes, [six were still set aside](what-separate-machines-had-not-shown.md#thirty-nodes). By the first run's figures, the 13 later verdicts all came without room, and would each have needed the others to be back first.
 - A node that has just come back is the emptiest, and can be given all of the next one's shards. One real node replayed five at once, in 7 to 21 s. The last option above is for that,
   and showed no gain in five runs. The simulator charges a replay only for its requests and bytes, so try it on real nodes.
 - Levelling still goes by the rating, so a node that is merely full is not relieved of one shard. A measured capacity would mend that, and might replace several guards.
