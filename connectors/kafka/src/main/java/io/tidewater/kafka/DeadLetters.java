@@ -25,6 +25,10 @@ final class DeadLetters {
         this.tolerated = tolerated;
     }
 
+    boolean areTolerated() {
+        return tolerated;
+    }
+
     /** Throws unless the record may be left out. */
     void report(SinkRecord record, TidewaterException why) {
         var error = new DataException("offset " + record.originalKafkaOffset() + " of " + record.originalTopic() + "-"
@@ -33,7 +37,8 @@ final class DeadLetters {
             underWay.add(reporter.report(record, error));
         } else if (tolerated) {
             LOG.warn("Skipped, as errors.tolerance allows: {}", error.getMessage());
-        } else {
+        }
+        if (!tolerated) {
             throw error;
         }
     }

@@ -140,6 +140,10 @@ final class Sink implements AutoCloseable {
                         .add(row);
             } catch (BadRowException bad) {
                 refused.add(Map.entry(record, bad));
+                if (!deadLetters.areTolerated()) {
+                    // Connect flushes a task that has failed, and later rows would take a cursor past this record.
+                    break;
+                }
             }
         }
         return rows;

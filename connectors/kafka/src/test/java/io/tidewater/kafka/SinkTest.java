@@ -207,6 +207,20 @@ class SinkTest {
     }
 
     @Test
+    void aRecordThatStopsTheTaskForWantOfATableIsStoredOnceTheRouteIsMended() {
+        topic.write(Map.of("id", 0, "kind", "clicks"));
+        topic.write(Map.of("id", 1));
+        topic.write(Map.of("id", 2, "kind", "clicks"));
+        FakeWorker strict = worker(byKind);
+        assertThatThrownBy(strict::poll).hasMessageContaining("offset 1 of clicks-0");
+        strict.commit();
+
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @Test
     void noCursorPassesARecordBeforeItsDeadLetterIsWritten() {
         client.createTable(table, "id long");
         topic.write(Map.of("id", "x"));
@@ -362,6 +376,10 @@ class SinkTest {
         for (String setting : own) {
             String[] parts = setting.split("=", 2);
             settings.put(parts[0], parts[1]);
+            if (setting.equals(DEAD_LETTERS)) {
+                // Without this, Connect fails the task after writing the letter.
+                settings.put("errors.tolerance", "all");
+            }
         }
         return settings;
     }
