@@ -127,7 +127,9 @@ class PostedRowsTest {
         Http keyed = first.with("Idempotency-Key", "k");
         byte[] gzipped = gzip(Http.rows(0, 1000).getBytes(UTF_8));
 
-        assertThat(keyed.post(path, TWO_ROWS + "{\"id\": \"x\"}").text()).contains("bad_rows", "line 3");
+        assertThat(keyed.post(path, TWO_ROWS + "{\"id\": \"x\"}").text())
+                .contains("bad_rows", "line 3")
+                .doesNotContain("Content-Type");
         assertThat(keyed.post(path, TWO_AS_CSV).text()).contains("Content-Type: text/csv");
         assertThat(keyed.post(path, "").text()).contains("the body is empty");
         assertThat(keyed.post(path + "?offset=0", TWO_ROWS).text()).contains("unknown parameter");

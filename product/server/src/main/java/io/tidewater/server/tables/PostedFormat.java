@@ -91,7 +91,8 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
         String message = FLAG.matcher(String.valueOf(refusal.getMessage()))
                 .replaceAll(flag ->
                         "?" + flag.group(1).replace('-', '_') + (flag.group(2).isEmpty() ? "=N" : "="));
-        if (!declared) {
+        // A refusal that names a column is of a body that was JSON after all.
+        if (!declared && !message.contains(", column \"")) {
             message +=
                     ". The body was read as JSON: for another format, send Content-Type: text/csv or " + Answer.ARROW;
         } else if (format == FileFormat.CSV && !Gunzip.isGzipped(body) && isOneLine(body)) {
