@@ -82,4 +82,8 @@ def test_the_tarball_runs_the_demo(tmp_path: Path) -> None:
         archive.extractall(tmp_path, filter="tar")
     [launcher] = tmp_path.glob("tidewater-*/tidewater")
 
+    assert (launcher.parent / "python/pyproject.toml").exists(), "the README says to install it"
+    for page in [launcher.with_name("README.md"), *launcher.parent.glob("docs/*.md")]:
+        for link in re.findall(r"\]\(([^)#:]+)[#)]", page.read_text()):
+            assert (page.parent / link).exists(), f"{page.name} links to {link}"
     assert "Every acknowledged row was found exactly once" in run(launcher, "demo", cwd=tmp_path, env={})
