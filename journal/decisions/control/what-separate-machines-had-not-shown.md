@@ -27,12 +27,15 @@ The earlier build was not run beside this one, so **a regression is not ruled ou
 | 1 | no fault | 1.40 | 6.60 | 8.6 |
 | 1 | one node frozen | 1.43 | 13.3 | 18.1 |
 | 1 | three killed | 1.92 | 15.3 | 16.3 |
-| 2 | no fault | | 5.28 | |
-| 2 | a node at a fifth of its CPU, and a store at 110 Mbit/s | | 17.8, and 8.6 for tables whose metadata lay elsewhere | |
+| 2 | no fault | 1.65 | 5.28 | 6.8 |
+| 2 | a node at a fifth of its CPU, and a store at 110 Mbit/s | 1.78 | 17.8, and 8.6 for tables whose metadata lay elsewhere | 6.4 |
 
 Every load machine saw much the same tail, so this time it came from the cluster or its stores. The frozen node's shards were served 1.8 to 2.3 s after the freeze, so it was not the takeover.
 
-- **Run 1** read back 3,000 tables, and found nothing wrong. My time limit cut off the reading of the hot table.
+**One node made the tail of run 1's first two bursts:** nearly all of the slowest 400 checkpoints were in its shards. Its host withheld three of six cores. The placer had set it aside, gave it shards again 25 s
+before the first burst, and did not set it aside again. So it does not cope with a machine that is half starved. The kill's tail lay in shards of two heirs, one of which took 6.2 s over a replay.
+
+- **Run 1** read back 3,000 tables, and found nothing wrong. My time limit cut off the reading of the hot table, during which a store's disk had filled.
 - **Run 2** then doubled the load. Six nodes were set aside in the first 27 s, most with log writes of over 1.2 s, which [the rule](a-cascade-of-emptied-nodes.md) takes for hardly serving.
   **So a cascade is still possible.** At 41 s a store's disk was full, and the load never finished. The run lost 27 claims in all, and its rows were not checked.
 - **Run 3** restarted a node every 8 s, all thirty. No call failed, and 4,500 tables were right, the hot one included. The append p99 was 9.4 s. That of the median second
