@@ -111,6 +111,17 @@ final class RollbackDetector {
     }
 
     /**
+     * Rule R15. {@code accept-loss} cannot bar a segment of which nothing is left, and late copies of its objects may land
+     * afterwards. Only the command's snapshot or marker then shows that they are void. A store that refuses listings must still
+     * take writes, so this one has only a grace to answer in. Completes on the loop.
+     */
+    CompletableFuture<Void> checkForRepair(LogFolder folder) {
+        // An earlier check may let one more position count meanwhile, and this owner store a snapshot of it.
+        long end = recent.getLast().position() + 1;
+        return env.loop().resume(unlessSilent(requireNoSuccessor(env.store(), folder, end)));
+    }
+
+    /**
      * A predecessor may have written the link, so it is known by what it says and not by its bytes. One in a bucket that the
      * log has left may be slow to read. So it is read only if the segment has stood empty, as it does while its owner is paused,
      * and has only a grace to answer in. An accepted loss leaves a marker in every other bucket.

@@ -79,6 +79,9 @@ final class SegmentWriter {
     /** Every position through this one holds an object of {@link #send}. */
     private long storedThrough;
 
+    /** How often the node had been paused when the last check began that passed. */
+    private int pausesChecked;
+
     private boolean checking;
     private boolean leaving;
     private boolean looking;
@@ -263,10 +266,14 @@ final class SegmentWriter {
             checking = false;
             count();
         };
-        detector.check(served.getLast().writes.getFirst().object().countedWhenSent())
+        CompletableFuture<Void> whole =
+                detector.check(served.getLast().writes.getFirst().object().countedWhenSent());
+        int pauses = env.pauses().count();
+        (pauses > pausesChecked ? Futures.allOf(whole, detector.checkForRepair(folder)) : whole)
                 .handle((_, failure) -> conclude(
                         failure,
                         () -> {
+                            pausesChecked = pauses;
                             served.forEach(slot -> slot.checkedNanos = began);
                             stored.forEach(slot -> slot.checkedSinceStored = true);
                             goOn.run();

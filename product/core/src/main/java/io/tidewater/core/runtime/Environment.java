@@ -32,7 +32,8 @@ public record Environment(
         Lake lake,
         PackCache cache,
         RowDecoder decoder,
-        ClusterLevel level) {
+        ClusterLevel level,
+        Pauses pauses) {
     /** For a node of this release. */
     public Environment(
             Scheduler loop,
@@ -56,7 +57,8 @@ public record Environment(
                 lake,
                 cache,
                 decoder,
-                new ClusterLevel(Levels.NEWEST));
+                new ClusterLevel(Levels.NEWEST),
+                new Pauses(loop));
     }
 
     /** Runs the work in the background and delivers its outcome on the loop. */

@@ -15,6 +15,7 @@ import io.tidewater.core.shard.state.Reconciler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -156,6 +157,16 @@ record DamagedLog(
         return beyond.stream()
                 .filter(object -> Bars.isBar(object) && object.position() > reached && isOnChain(object.place()))
                 .findFirst();
+    }
+
+    void forEachTableIdBeyond(BiConsumer<TableName, String> action) {
+        beyond.stream().flatMap(object -> object.records().stream()).forEach(record -> {
+            if (record instanceof LogRecord.Create create) {
+                action.accept(create.definition().name(), create.definition().id());
+            } else if (record instanceof LogRecord.OfTablet about && about.tablet().tableId() instanceof String id) {
+                action.accept(about.tablet().table(), id);
+            }
+        });
     }
 
     /** The tables that the objects beyond the hole speak of. */

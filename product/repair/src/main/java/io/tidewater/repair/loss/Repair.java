@@ -296,13 +296,15 @@ public final class Repair {
     }
 
     private Reconciler mend(List<DamagedLog> shards) {
-        return new Reconciler(
+        var mending = new Reconciler(
                 shards.stream().map(DamagedLog::manifest).toList(),
                 shards.stream()
                         .filter(DamagedLog::isShort)
                         .map(DamagedLog::shard)
                         .collect(Collectors.toSet()),
                 nowMillis);
+        shards.stream().filter(DamagedLog::isShort).forEach(left -> left.forEachTableIdBeyond(mending::retireIfGone));
+        return mending;
     }
 
     private SortedMap<TableName, String> unreadable(List<DamagedLog> shards) {

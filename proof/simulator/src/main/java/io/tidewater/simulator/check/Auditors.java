@@ -92,6 +92,7 @@ public final class Auditors {
                 }
                 ledger.condemn(table.id());
                 ledger.losses().touch(table.name(), table.id());
+                ledger.left(table.id(), new long[0], firstLostStep, (_, _) -> true);
             }
         }
         for (TableDefinition table : after) {

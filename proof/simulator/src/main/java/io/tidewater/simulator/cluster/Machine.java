@@ -9,6 +9,7 @@ import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Pauses;
 import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.core.runtime.NodeMemory;
@@ -123,7 +124,8 @@ public final class Machine {
                 (format, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 },
-                new ClusterLevel(newestLevel));
+                new ClusterLevel(newestLevel),
+                new Pauses(process));
         var launched = new Node(address, cluster.settings(), memory, environment);
         Scheduler sockets = process.newThread();
         var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));

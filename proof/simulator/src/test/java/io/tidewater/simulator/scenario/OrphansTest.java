@@ -114,6 +114,31 @@ class OrphansTest {
         assertLandsAndIsDeleted(late);
     }
 
+    @Test
+    void aFileThatWasCommittedAfterAnOrphanOfItsEpochIsKept() {
+        var other = new TableName("shop", "other");
+        story.await(story.client.createTable(other, 1));
+        story.await(story.client.open(other, "s").thenCompose(writer -> writer.append(1)));
+        String folders = TableFolders.of(story.tablet(0).definition()).stem();
+        var orphans = story.when(
+                uploading(ToyLake.DATA_SUFFIX)
+                        .and(Story.sentBy(story.owner()))
+                        .and(request -> !request.key().startsWith(folders)),
+                Fate.LANDS_UNANSWERED);
+        story.client.checkpoint(other);
+        story.untilHit(orphans);
+        story.pass(1);
+        String orphan = stored(ToyLake.DATA_SUFFIX).getFirst();
+        story.write(1);
+        story.checkpoint();
+
+        story.restartOwner();
+
+        story.until(() -> !stored(ToyLake.DATA_SUFFIX).contains(orphan));
+        story.pass(1);
+        assertThat(story.rowsInBase()).isEqualTo(1);
+    }
+
     private void assertLandsAndIsDeleted(Rule<?, ?> held) {
         List<String> live = stored(ToyLake.DATA_SUFFIX);
         held.lift();
