@@ -163,7 +163,8 @@ record DamagedLog(
         beyond.stream().flatMap(object -> object.records().stream()).forEach(record -> {
             if (record instanceof LogRecord.Create create) {
                 action.accept(create.definition().name(), create.definition().id());
-            } else if (record instanceof LogRecord.OfTablet about && about.tablet().tableId() instanceof String id) {
+            } else if (record instanceof LogRecord.OfTablet about
+                    && about.tablet().tableId() instanceof String id) {
                 action.accept(about.tablet().table(), id);
             }
         });
