@@ -164,8 +164,8 @@ record DamagedLog(
             if (record instanceof LogRecord.Create create) {
                 action.accept(create.definition().name(), create.definition().id());
             } else if (record instanceof LogRecord.OfTablet about
-                    && about.tablet().tableId() instanceof String id) {
-                action.accept(about.tablet().table(), id);
+                    && about.tablet().tableId() != null) {
+                action.accept(about.tablet().table(), about.tablet().tableId());
             }
         });
     }
