@@ -36,7 +36,7 @@ def jdk_tool(name: str) -> Path:
 
 
 def next_release(folder: Path) -> Path:
-    """This checkout's build, laid out as a tarball, with a level added in the way that docs/format.md describes."""
+    """This checkout's build, laid out as a tarball, with a level added in the way that proof/fixtures describes."""
     sources, classes, lib = folder / "product/core/src/main/java", folder / "classes", folder / "lib"
     shutil.copytree(ROOT / sources.relative_to(folder), sources)
     shutil.copytree(ROOT / "target/lib", lib, ignore=shutil.ignore_patterns("*.aot"))

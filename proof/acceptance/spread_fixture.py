@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import sys
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -113,14 +114,18 @@ def write_spread(cluster: FrailCluster) -> None:
     cluster.kill_nodes()
 
 
-if __name__ == "__main__":
+def save(folder: Path, write: Callable[[FrailCluster], None], launcher: str = LAUNCHER) -> None:
     with TemporaryDirectory() as scratch:
-        writer = FrailCluster(Path(scratch), on_minio=False)
-        writer.launcher = sys.argv[2] if len(sys.argv) > 2 else LAUNCHER
-        target = Path(sys.argv[1])
+        cluster = FrailCluster(Path(scratch), on_minio=False)
+        cluster.launcher = launcher
         try:
-            writer.start()
-            {"spread": write_spread, "mended": write_mended}[target.name.partition("-")[0]](writer)
-            download(target, writer)
+            cluster.start()
+            write(cluster)
+            download(folder, cluster)
         finally:
-            writer.stop()
+            cluster.stop()
+
+
+if __name__ == "__main__":
+    target = Path(sys.argv[1])
+    save(target, {"spread": write_spread, "mended": write_mended}[target.name.partition("-")[0]], *sys.argv[2:])

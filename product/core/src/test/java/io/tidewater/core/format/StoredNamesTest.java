@@ -9,9 +9,6 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.format.record.LogObject;
-import io.tidewater.core.format.record.MergeList;
-import io.tidewater.core.format.snapshot.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,23 +21,18 @@ import org.junit.jupiter.api.Test;
 
 /** Stored names come from the code's, and docs/format.md can be changed along with those. What has been released cannot. */
 class StoredNamesTest {
-    private static final Map<String, Class<?>> OBJECTS = Map.of(
-            "cluster", ClusterFile.class,
-            "identity", Identity.class,
-            "added-bucket", AddedBucket.class,
-            "heartbeat", Heartbeat.class,
-            "log", LogObject.class,
-            "merge-list", MergeList.class,
-            "snapshot", Snapshot.class,
-            "trash", TrashList.class);
+    static final Path RELEASED = Path.of("../../proof/fixtures/released-fields.txt");
 
     private final List<String> fields = new ArrayList<>();
 
     @Test
     void everyReleasedFieldKeepsItsPlaceItsNameAndItsType() throws IOException {
-        OBJECTS.forEach((name, type) -> walk(name, Cbor.MAPPER.constructType(type)));
+        assertThat(storedFields()).containsAll(Files.readAllLines(RELEASED));
+    }
 
-        assertThat(fields).containsAll(Files.readAllLines(Path.of("../../proof/fixtures/released-fields.txt")));
+    List<String> storedFields() {
+        StoredKind.ALL.forEach(kind -> walk(kind.name(), Cbor.MAPPER.constructType(kind.type())));
+        return fields.stream().sorted().toList();
     }
 
     @Test
@@ -52,9 +44,9 @@ class StoredNamesTest {
                         Envelope.SNAPSHOT,
                         Envelope.PACK_BLOCK,
                         Envelope.MERGE_LIST,
-                        Envelope.TRASH))
+                        Envelope.TRASH, Envelope.MAP, Envelope.FILE_LIST, Envelope.BACKUP, Envelope.TRASH_FATE))
                 .map(kind -> (char) kind.wrap(new byte[1])[2])
-                .containsExactly('C', 'H', 'L', 'S', 'P', 'M', 'T');
+                .containsExactly('C', 'H', 'L', 'S', 'P', 'M', 'T', 'A', 'D', 'B', 'F');
     }
 
     @Test

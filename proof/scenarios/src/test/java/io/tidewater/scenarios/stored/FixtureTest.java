@@ -4,6 +4,7 @@ import static io.tidewater.api.time.Futures.await;
 import static io.tidewater.scenarios.rig.Patience.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.scan.ScanRequest;
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -73,7 +75,7 @@ class FixtureTest {
     void opensWhole(Path fixture, @TempDir Path dir) throws IOException {
         try (Rig rig = rigOn(Sample.STORE, dir)) {
             upload(fixture, rig.store());
-            assertOpensWhole(rig);
+            assertOpensWhole(rig, fixture);
         }
     }
 
@@ -94,7 +96,7 @@ class FixtureTest {
             assertThat(await(Restore.run(source, copy.locationOf(""), to, false, shop))
                             .finished())
                     .isTrue();
-            assertOpensWhole(rig);
+            assertOpensWhole(rig, fixture);
         }
     }
 
@@ -104,7 +106,7 @@ class FixtureTest {
         return rig;
     }
 
-    private static void assertOpensWhole(Rig rig) throws IOException {
+    private static void assertOpensWhole(Rig rig, Path fixture) throws IOException {
         ObjectStore store = rig.store();
 
         // Before a node runs, since one would finish the sealed generations and empty the trash.
@@ -142,7 +144,7 @@ class FixtureTest {
                             store, client.checkpoint(table.name()).metadataLocation()))),
                     table,
                     table.rows());
-            assertStreamsResume(client, table);
+            assertStreamsResume(client, table, !fixture.getFileName().toString().matches("format-[12](-late)?"));
         }
         assertMaintenanceGoesOn(rig);
         for (int i = 0; i < bases.size(); i++) {
@@ -217,13 +219,12 @@ class FixtureTest {
     }
 
     /** A writer that never noticed the outage goes on under its old token, and a new one finds the cursor. */
-    private static void assertStreamsResume(Tidewater client, Sample.Table table) {
+    private static void assertStreamsResume(Tidewater client, Sample.Table table, boolean hasDigests) {
         TableDefinition definition = client.describeTable(table.name());
         List<StreamState> streams = client.listStreams(table.name());
         assertThat(streams.stream().mapToLong(StreamState::nextOffset).sum()).isEqualTo(table.rows());
         for (StreamState stream : streams) {
-            for (long offset : List.of(stream.nextOffset() - 1, stream.nextOffset())) {
-                client.await(client.async()
+            LongConsumer appendAt = offset -> client.await(client.async()
                         .router()
                         .call(new Call.Append(
                                 definition.name(),
@@ -237,7 +238,13 @@ class FixtureTest {
                                 null,
                                 RowFormat.JSONL,
                                 "{\"id\": -1}".getBytes(UTF_8))));
+            if (hasDigests) {
+                // The stored digest shows that this is no repeat of the last batch.
+                assertThatThrownBy(() -> appendAt.accept(stream.nextOffset() - 1)).hasMessageContaining("already has other rows");
+            } else {
+                appendAt.accept(stream.nextOffset() - 1);
             }
+            appendAt.accept(stream.nextOffset());
             try (TableWriter writer = client.stream(table.name(), stream.name())) {
                 assertThat(writer.cursor()).isEqualTo(Sample.cursor(stream.name(), stream.nextOffset()));
                 assertThat(writer.nextOffset()).isEqualTo(stream.nextOffset() + 1);

@@ -73,17 +73,15 @@ class FormatDocumentTest {
                         TrashList.class)
                 .forEach(root -> nameOf(Cbor.MAPPER.constructType(root)));
 
-        List<String> documented = Pattern.compile("(?s)```cddl\n(.*?)```")
-                .matcher(Files.readString(Path.of("../../docs/format.md")))
-                .results()
-                .flatMap(block ->
-                        Arrays.stream(block.group(1).replaceAll(";.*", "").split("\n(?=[a-z-]+ =)")))
+        String definitions = Files.readString(Path.of("../../docs/format.cddl")).replaceAll(";.*", "");
+        List<String> documented = Pattern.compile("\n(?=[a-z-]+ =)")
+                .splitAsStream(definitions)
                 .map(FormatDocumentTest::normalize)
                 .filter(rule -> !rule.isEmpty() && !rule.startsWith("schema ="))
                 .toList();
 
         assertThat(documented)
-                .as("the rules of docs/format.md. After a release, a change needs a new format version")
+                .as("the rules of docs/format.cddl. After a release, a change needs a new format version")
                 .containsExactlyInAnyOrderElementsOf(rules.entrySet().stream()
                         .map(rule -> normalize(rule.getKey() + " = " + rule.getValue()))
                         .toList());
