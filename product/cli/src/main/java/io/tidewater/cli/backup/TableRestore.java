@@ -51,7 +51,7 @@ record TableRestore(
 
     Staged stage(OneTable source) {
         TableDefinition model = source.image().definition();
-        String name = "restore-" + model.id();
+        String name = OneTable.TRANSACTION_PREFIX + model.id();
         Tables tables = session.tables();
         Tables.Creation creation =
                 session.await(tables.unlessItExists(target, () -> tables.createLike(target, model, null, null)));

@@ -87,6 +87,12 @@ final class TableCheck {
             unpublished += checkTablet(tablet, home.published().get(tablet.index()));
             acknowledged += tablet.streams().acknowledgedRows();
         }
+        // A table that was restored alone has another table's offsets, which count its rows again, and removed ones too.
+        acknowledged = first.transactions().entries().stream()
+                .filter(entry -> OneTable.isRestoringTransaction(entry.name()))
+                .mapToLong(entry -> entry.stopped() ? 0 : entry.rows())
+                .min()
+                .orElse(acknowledged);
         // A deleted stream's rows stay, so a table may hold more.
         if (base.problems().isEmpty() && base.rows() + base.removedRows() + unpublished < acknowledged) {
             faults.add(

@@ -1,0 +1,83 @@
+"""Every release opens, whole, the transactions, posts, rules and backups that an earlier one stored."""
+
+from pathlib import Path
+
+import pytest
+import tidewater
+
+import features_fixture as fixture
+from features_fixture import ADOPTED, CHANGED, POSTED, RESULTS, ROWS, STAGED
+from frail import FrailCluster
+from harness import ROOT
+from spread_fixture import upload
+
+NEW_CLUSTER, NEW_BACKUP = "s3://lake/new", "s3://lake/new-vault"
+
+
+@pytest.fixture(autouse=True, params=sorted((ROOT / "proof/fixtures").glob("features-*")), ids=lambda each: each.name)
+def stored(frail: FrailCluster, request: pytest.FixtureRequest) -> None:
+    upload(Path(request.param), frail)
+    del frail.urls[1:]
+    frail.env["TIDEWATER_URL"] = frail.urls[0]
+
+
+def assert_is_sound(frail: FrailCluster) -> None:
+    found = frail.json("verify")
+    assert (found["sound"], found["strays"]) == (True, [])
+    assert found["base_rows"] + found["unpublished_rows"] == sum(map(len, ROWS.values()))
+
+
+def assert_has_its_rules(client: tidewater.Client) -> None:
+    retention = tidewater.Retention("day", fixture.LIFETIME)
+    table = client.describe_table(CHANGED)
+    assert (table.partition_by, table.sort_by) == (["month(day)"], ["id desc"])
+    assert (table.retention, table.gains_columns) == (retention, True)
+    assert client.describe_namespace("ruled") == tidewater.Namespace("ruled", 1000, 1 << 20, retention)
+
+
+def assert_opens_whole(frail: FrailCluster, store: str) -> None:
+    frail.env["TIDEWATER_STORE"] = store
+    assert_is_sound(frail)
+    frail.start_nodes(*fixture.LASTING)
+    with tidewater.connect(frail.urls[0]) as client:
+        assert {
+            table: client.scan(table).to_arrow().sort_by("id").to_pylist() for table in client.list_tables()
+        } == ROWS
+        assert_has_its_rules(client)
+        with client.stream(CHANGED, "job-0") as stream:
+            since = client.checkpoint(CHANGED).scan(since=stream.cursor)
+            assert since.to_arrow().sort_by("id").to_pylist() == ROWS[CHANGED][2:]
+        assert client.delete(CHANGED, "id = 0").rows == 1
+        with client.transaction(RESULTS, "job") as out:
+            assert out.cursor and out.commits == 4
+            out.commit(parts=[out.cursor])
+        later = {"id": 9, "note": "later"}
+        for table in (POSTED, ADOPTED):
+            fixture.post_row(frail, table, ROWS[table][0])
+            assert tidewater.TransactionState("job", 1, 1, "committed") in client.list_transactions(table)
+            with client.stream(table, "job") as stream:
+                assert stream.cursor == "streamed"
+                stream.append([later])
+
+    expected = {CHANGED: ROWS[CHANGED][1:], RESULTS: [*ROWS[RESULTS], STAGED]}
+    for table, rows in ROWS.items():
+        read = frail.read_receipt(frail.json("checkpoint", table))
+        assert read.sort_by("id").to_pylist() == expected.get(table, [*rows, later])
+
+
+def test_the_cluster_opens_whole(frail: FrailCluster) -> None:
+    assert_opens_whole(frail, fixture.CLUSTER)
+
+
+def test_the_restored_cluster_is_backed_up_and_opens_whole(frail: FrailCluster) -> None:
+    frail.run("backup", "--store", fixture.RESTORED, "--to", NEW_BACKUP)
+    assert_opens_whole(frail, fixture.RESTORED)
+
+
+def test_the_backup_is_restored_whole_and_can_be_added_to(frail: FrailCluster) -> None:
+    frail.run("restore", "--from", fixture.BACKUP, "--store", NEW_CLUSTER)
+    frail.run("backup", "--store", fixture.CLUSTER, "--to", fixture.BACKUP)
+    frail.env["TIDEWATER_STORE"] = "s3://lake/from-the-next-run"
+    frail.run("restore", "--from", fixture.BACKUP, "--store", frail.env["TIDEWATER_STORE"])
+    assert_is_sound(frail)
+    assert_opens_whole(frail, NEW_CLUSTER)
