@@ -91,7 +91,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Object stores
 
-- [The blob service](decisions/store/blob-service.md) How does the stand-in for S3 keep up?
+- [The blob service](decisions/store/blob-service.md) How does the stand-in for S3 keep up? (superseded in part)
 - [What a node may send to a slow or silent bucket](decisions/store/bounds-for-each-bucket.md)
 - [Hedging and throttling](decisions/store/hedging-and-throttling.md) How are slow and throttled requests handled? (superseded in part)
 - [A node that can read a bucket but not write to it](decisions/store/losing-a-bucket.md) What if one node cannot write to a bucket?
@@ -140,6 +140,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### The node's port, threads and monitoring
 
+- [A plain POST, and how a tablet remembers its Idempotency-Key](decisions/server/a-plain-post.md)
 - [Cheaper handshakes](decisions/server/cheaper-handshakes.md) (of an unreleased commit)
 - [What belongs in the node, and what in the manifest](decisions/server/kubernetes.md)
 - [Keeping appends quick while passes take every core](decisions/server/node-threads.md) How do appends stay quick while passes take every core? (superseded in part)
@@ -158,6 +159,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Speed
 
+- [Why one node's gains vanished on three](decisions/speed/a-burst-on-three-nodes.md)
 - [Two costs of the harness in a burst](decisions/speed/a-cheaper-harness.md)
 - [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
@@ -177,6 +179,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
 - [The optimizing compiler stays at nice 10: under SCHED_IDLE it stops the whole node](decisions/speed/idle-compiler.md)
 - [Against Kafka with the Iceberg sink](decisions/speed/kafka-peer.md) How does Kafka with the Iceberg sink compare?
+- [The Kafka Connect sink beside Iceberg's own](decisions/speed/kafka-sink-beside-icebergs.md)
 - [Porting the append path: bindings, fetching, and state that changes in place](decisions/speed/porting-the-append-path.md)
 - [What the signer, the store's thread, AWS-LC, the warm-up and more warm connections each gain](decisions/speed/porting-the-store-and-handshake-work.md)
 - [Reading after a burst](decisions/speed/reading-after-a-burst.md) What does it cost when every job then reads?
@@ -198,6 +201,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
 - [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
+- [Freezing format 3 with buckets and specimens](decisions/testing/freezing-format-3.md)
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
 - [The history check, on batch jobs, the placer and logs that move](decisions/testing/history-check-of-batch-jobs.md)
 - [The history check, on deletes, replacements, retention and changed columns](decisions/testing/history-check-of-removals.md)
@@ -233,6 +237,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A split moved sound tables into a bucket that was down](bugs/log/split-into-a-lost-bucket.md)
 - [The last survivor of many nodes replayed all their rows at once](bugs/log/survivor-replays-everything.md)
 - [A crash between a snapshot and its trim left an idle shard's old log](bugs/log/trim-cut-short.md)
+- [Two more ways in which a wound-back bucket lost later rows](bugs/log/two-more-ways-to-be-wound-back.md)
 
 ### A shard's streams, packs and merges
 
@@ -252,6 +257,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Changing and publishing tables
 
+- [A new retention left unmerged rows for up to six hours](bugs/table/a-new-retention-left-unmerged-rows.md)
 - [A removal that came while the log was stuck never ran](bugs/table/a-removal-behind-a-stuck-log.md)
 - [A table whose bucket was down could not be dropped, and its name not used again](bugs/table/drop-waited-for-a-lost-bucket.md)
 - [A repeat of a holder's earlier commit was told that it was not stored](bugs/table/earlier-commit-called-not-stored.md)
@@ -269,6 +275,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [A rename ended a table's expiry until its next look](bugs/table/rename-ends-an-expiry.md)
+- [A follower was told to discard rows by a column's old name](bugs/table/replaced-filters-kept-old-names.md)
 - [One bucket's outage stopped the maintenance of other buckets' tables](bugs/table/round-waits-for-a-lost-log.md)
 - [Small files piled up in a table of many wide partitions](bugs/table/small-files-pile-up.md)
 - [Three answers of success that left rows out](bugs/table/success-that-left-rows-out.md)
@@ -427,6 +434,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A PySpark job that left its stream open succeeded without its rows](bugs/clients/spark-task-drops-its-rows.md)
 - [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](bugs/clients/stages-that-hid-a-failure.md) (superseded)
 - [A stranger with other tokens, at a dead node's address, ended open writers](bugs/clients/strangers-401-ends-writers.md)
+- [The Kafka sink's cursor passed a record that had stopped the task](bugs/clients/the-sink-passed-a-record-that-stopped-it.md)
 - [A wait for the first exception made a job exit 0 without its rows](bugs/clients/wait-hides-a-failed-stream.md)
 - [X7: a Python job that called `exec` lost its queued rows](bugs/clients/x7-exec-dropped-queued-rows.md)
 
@@ -508,8 +516,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Backups, restores and lost objects
 
+- [A repeated restore of one table succeeded though the table had changed](bugs/repair/a-repeated-restore-passed-a-changed-table.md)
 - [A cluster that was wound back replaced its own backup](bugs/repair/a-wound-back-cluster-replaced-its-backup.md)
 - [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
+- [An old node's deletion could follow an accepted loss](bugs/repair/an-old-node-deletes-without-a-fate.md)
 - [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](bugs/repair/bar-passes-for-own-object.md)
 - [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md) (superseded)
 - [A call between shards outlived the history that made it](bugs/repair/calls-between-shards-were-not-fenced.md)
@@ -543,6 +553,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md) (superseded)
 - [A scan that spanned `accept-loss` left out rows that had not been given up](bugs/repair/scan-across-an-accepted-loss.md)
 - [A slow backup read a busy table of several tablets many times over](bugs/repair/slow-backup-reads-a-busy-table-again.md)
+- [`verify` called a cluster unsound after `restore --table`](bugs/repair/verify-after-restoring-a-table.md)
 - [`verify` found faults that were none](bugs/repair/verify-finds-false-faults.md)
 - [`verify` read none of a table's data while a history segment was missing](bugs/repair/verify-stops-at-a-history-segment.md)
 - [A node that was paused while taking a child served it after a restore had undone the split](bugs/repair/woken-node-claims-an-undone-child.md)
