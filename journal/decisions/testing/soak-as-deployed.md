@@ -30,4 +30,4 @@ Two short runs then tested that cause, with 400 tables, the same kinds of faults
 | `1e926916` | 12 | 22 | 32 | 38 | 39 | 40 | 39 | 40 | 38 |
 | `e76b53a8` | 11 | 22 | 32 | 38 | 38 | 39 | 40 | 39 | |
 
-So objects level off once snapshots expire, though five level minutes cannot show a slow leak. The script now sets `history` to 10 minutes. No hour has been run with that.
+So objects level off once snapshots expire, though five level minutes cannot show a slow leak. The script [now sets](checking-the-promises-of-format-3.md#the-soak) `history` to 4 minutes. No hour has been run with that.
