@@ -44,7 +44,11 @@ class StoredNamesTest {
                         Envelope.SNAPSHOT,
                         Envelope.PACK_BLOCK,
                         Envelope.MERGE_LIST,
-                        Envelope.TRASH, Envelope.MAP, Envelope.FILE_LIST, Envelope.BACKUP, Envelope.TRASH_FATE))
+                        Envelope.TRASH,
+                        Envelope.MAP,
+                        Envelope.FILE_LIST,
+                        Envelope.BACKUP,
+                        Envelope.TRASH_FATE))
                 .map(kind -> (char) kind.wrap(new byte[1])[2])
                 .containsExactly('C', 'H', 'L', 'S', 'P', 'M', 'T', 'A', 'D', 'B', 'F');
     }

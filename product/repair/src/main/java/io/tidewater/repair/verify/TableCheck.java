@@ -20,6 +20,7 @@ import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.repair.restore.OneTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +88,8 @@ final class TableCheck {
             unpublished += checkTablet(tablet, home.published().get(tablet.index()));
             acknowledged += tablet.streams().acknowledgedRows();
         }
-        // A table that was restored alone has another table's offsets, which count its rows again, and removed ones too.
+        // A table that was restored alone has another table's offsets, which count its rows again, and removed ones
+        // too.
         acknowledged = first.transactions().entries().stream()
                 .filter(entry -> OneTable.isRestoringTransaction(entry.name()))
                 .mapToLong(entry -> entry.stopped() ? 0 : entry.rows())

@@ -225,22 +225,23 @@ class FixtureTest {
         assertThat(streams.stream().mapToLong(StreamState::nextOffset).sum()).isEqualTo(table.rows());
         for (StreamState stream : streams) {
             LongConsumer appendAt = offset -> client.await(client.async()
-                        .router()
-                        .call(new Call.Append(
-                                definition.name(),
-                                definition.id(),
-                                HashSpace.tabletOf(stream.name(), definition.tablets()),
-                                stream.name(),
-                                stream.token(),
-                                offset,
-                                offset == stream.nextOffset() ? 2 : 1,
-                                definition.schemaId(),
-                                null,
-                                RowFormat.JSONL,
-                                "{\"id\": -1}".getBytes(UTF_8))));
+                    .router()
+                    .call(new Call.Append(
+                            definition.name(),
+                            definition.id(),
+                            HashSpace.tabletOf(stream.name(), definition.tablets()),
+                            stream.name(),
+                            stream.token(),
+                            offset,
+                            offset == stream.nextOffset() ? 2 : 1,
+                            definition.schemaId(),
+                            null,
+                            RowFormat.JSONL,
+                            "{\"id\": -1}".getBytes(UTF_8))));
             if (hasDigests) {
                 // The stored digest shows that this is no repeat of the last batch.
-                assertThatThrownBy(() -> appendAt.accept(stream.nextOffset() - 1)).hasMessageContaining("already has other rows");
+                assertThatThrownBy(() -> appendAt.accept(stream.nextOffset() - 1))
+                        .hasMessageContaining("already has other rows");
             } else {
                 appendAt.accept(stream.nextOffset() - 1);
             }
