@@ -198,6 +198,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
+- [Checking the promises of format 3](decisions/testing/checking-the-promises-of-format-3.md)
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
 - [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
@@ -208,6 +209,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
+- [The scripts that showed earlier faults, run again on 0.3.0](decisions/testing/old-reproductions-run-again.md)
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
 - [A reading of the tests that changed with removals and the speed work](decisions/testing/reading-of-the-tests-for-removals-and-speed.md)
@@ -531,6 +533,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K5: trash that a lost part of a log had filed deleted files in use](bugs/repair/k5-trash-of-a-lost-part.md)
 - [K7: a backup that was copied while nodes ran left every table unreadable, and was called healthy](bugs/repair/k7-torn-backups.md)
 - [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](bugs/repair/killed-restore-finished-plainly.md) (superseded)
+- [Late copies of requests undid an accepted loss](bugs/repair/late-copies-undid-an-accepted-loss.md)
 - [A paused node's snapshot could land beyond a restored log](bugs/repair/late-snapshot-beyond-the-leap.md)
 - [`table locations` and `manifest --store` read a log that was known to be short](bugs/repair/locations-of-a-short-log.md)
 - [After a loss that only another shard showed, new rows vanished and a live file was deleted](bugs/repair/loss-that-only-another-shard-shows.md)
