@@ -48,6 +48,8 @@ The four changes of the second row were not timed apart. The trap limits' 12% of
 **Helping with handshakes only when they would otherwise take 450 ms** ("Try helping with handshakes only when they fall behind"). On one Zen 5 node, all passes had been made within 240 ms, and their files queued for the store.
 Mixing them with the handshakes took a file's upload from 103 ms to 66, but the last pass ended later: the p99 was 876 against 883.
 
+**The usual inlining, with the trap limits back.** On one noisy host, `dense` had 3.25 and 3.15 cores before its burst, and `dense-kill` with our limits on inlining had 3.03 and 3.30. So those stay.
+
 These were only worked out:
 
 | option | why not |
@@ -60,6 +62,9 @@ These were only worked out:
 
 After the last pass a checkpoint still needs four PUTs, the end of the log write under way, and its own. On one node those steps had medians of 90 and 115 ms, and the p99 came 290 to 350 ms after the last pass.
 So 0.8 s needs the cores to be done in 0.5 s, which is 6 core-seconds. A Zen 5 needs about 10 and a Zen 3 about 14, spread over ten causes. **The target needs about twice the cores, or jobs that keep their connections and smaller passes.**
+
+Alternately with the release, the p99 was 1,700, 1,534 and 1,732 against 1,980, 2,109 and 1,984. **A kill in the burst stops some writes for longer than it did:** 3.0 to 3.5 s against 1.9.
+In a local profile the death was noticed 0.8 s after it was due, and the takeovers took 0.2 to 0.3 s. The dead node's jobs then all shook hands again, on full cores. I did not find which part is new.
 
 ## Wrong guesses
 
