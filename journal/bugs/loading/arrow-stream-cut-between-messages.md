@@ -6,7 +6,7 @@
 
 **Cause.** Arrow's format lets a writer leave the end marker out, and the reader allowed it.
 
-**Fix.** A file or a pipe must have the marker. A request's body need not, since HTTP says where that ends.
+**Fix.** A file or a pipe must have the marker. A request's body need not, since HTTP says where that ends. (A plain post [later came to need it](../server/repeats-of-a-post-across-a-change.md).)
 
 **Test.** `test_an_arrow_stream_that_is_cut_between_its_messages_appends_nothing` failed before the fix.
 

@@ -21,7 +21,7 @@ In the record the key becomes the stream's name, so a large post's upload holds 
 
 A tablet keeps 128 bits of the key's SHA-256, the digest of the rows' values, and a time. Comparing values and not bodies makes the same rows a repeat in another
 format, gzipped or not. The digest ignores nulls, so the count of rows is mixed in: otherwise `{"a":1}` and `{"a":1} {}` were the same.
-Streams compare no floating-point values once the schema has changed at all. Posts leave them out only across a widening of a float.
+A repeat that comes after the columns have changed is [read again in its key's schema](../../bugs/server/repeats-of-a-post-across-a-change.md).
 
 A post without a key still gets a name, kept for five minutes, because the node itself repeats it through a takeover. Without that, every hand-over would show as a 503.
 
@@ -73,6 +73,4 @@ to do the same. They only learn the two error codes.
 
 ## What is left
 
-- Across the widening of a float column, other rows that differ only in floating-point values pass for a repeat.
-- A repeat whose body names a column that has since been renamed or dropped gets `bad_rows`, though its rows are stored. It still lands once.
 - A post without a key could be stored twice if the node that took it froze for five minutes between two of its own attempts.

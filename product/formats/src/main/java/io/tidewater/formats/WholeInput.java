@@ -50,7 +50,7 @@ public final class WholeInput {
             return switch (format) {
                 case CSV -> CsvBatchReader.decode(plain(), target, csv, reading, limitBytes);
                 case JSONL -> JsonLinesReader.decode(plain(), target, reading, limitBytes);
-                case ARROW -> ArrowReader.decode(plain(), target, limitBytes);
+                case ARROW -> ArrowReader.decodeClosed(plain(), target, limitBytes);
             };
         } catch (IOException e) {
             throw new UncheckedIOException(e);

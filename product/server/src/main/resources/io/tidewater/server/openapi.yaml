@@ -580,6 +580,7 @@ components:
         - $ref: '#/components/schemas/ListTablesCall'
         - $ref: '#/components/schemas/OpenStreamCall'
         - $ref: '#/components/schemas/AppendCall'
+        - $ref: '#/components/schemas/FindKeyCall'
         - $ref: '#/components/schemas/ListStreamsCall'
         - $ref: '#/components/schemas/DeleteStreamCall'
         - $ref: '#/components/schemas/OpenTransactionCall'
@@ -768,6 +769,15 @@ components:
         format: {enum: [native, native_doubles, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
         purpose: {enum: [commit, part, post], description: "For a transaction's rows, or a post, whose key is the cursor. Absent for a stream's batch."}
+    FindKeyCall:
+      type: object
+      required: [op, table, table_id, tablet]
+      properties:
+        op: {const: find_key}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        tablet: {type: integer, format: int32}
+        key: {type: string}
     ListStreamsCall:
       type: object
       required: [op, table, table_id, tablet]
@@ -940,6 +950,7 @@ components:
         - $ref: '#/components/schemas/TableReply'
         - $ref: '#/components/schemas/TablesReply'
         - $ref: '#/components/schemas/OpenedReply'
+        - $ref: '#/components/schemas/KeyReply'
         - $ref: '#/components/schemas/StreamsReply'
         - $ref: '#/components/schemas/TransactionReply'
         - $ref: '#/components/schemas/TransactionsReply'
@@ -1069,6 +1080,13 @@ components:
         result: {const: opened}
         stream: {$ref: '#/components/schemas/StreamState'}
         held: {type: boolean, description: Nothing was opened. Send the open again with this stream's token as replaces.}
+    KeyReply:
+      type: object
+      required: [result]
+      properties:
+        result: {const: key}
+        schema_id: {type: integer, format: int32, description: The one in which the key's rows were stored.}
+        refusal: {$ref: '#/components/schemas/ErrorReply', description: What a post of any other rows would get.}
     StreamsReply:
       type: object
       required: [result, streams]

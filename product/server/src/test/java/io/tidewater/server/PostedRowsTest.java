@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.schema.Schema;
@@ -14,9 +13,11 @@ import io.tidewater.formats.RowFormats;
 import io.tidewater.formats.batch.BatchWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -29,11 +30,12 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @ExtendWith(SharedCluster.Resolver.class)
 class PostedRowsTest {
+    private static final String ARROW = "application/vnd.apache.arrow.stream";
     private static final String TWO_ROWS = Http.rows(0, 2);
     private static final String TWO_AS_CSV = "id,url\n0,/page/0\n1,/page/1\n";
 
@@ -59,18 +61,19 @@ class PostedRowsTest {
     @Test
     void theSameRowsUnderOneKeyLandOnceInAnyFormatAtAnyNode() throws IOException {
         first.createTable(table, 4);
-        var arrow = new ByteArrayOutputStream();
-        Schema schema = Schema.parse("id long, url string");
-        BatchWriter writer = FileFormat.ARROW.writer(arrow, schema);
-        writer.write(RowFormats.decode(RowFormat.JSONL, TWO_ROWS.getBytes(UTF_8), schema));
-        writer.finish();
         Map<String, byte[]> bodies = Map.of(
-                "application/x-ndjson", TWO_ROWS.getBytes(UTF_8),
-                "application/x-www-form-urlencoded", TWO_ROWS.getBytes(UTF_8),
-                "application/json", ("[" + TWO_ROWS.strip().replace('\n', ',') + "]").getBytes(UTF_8),
-                "Text/CSV; charset=utf-8", TWO_AS_CSV.getBytes(UTF_8),
-                "text/tab-separated-values", TWO_AS_CSV.replace(',', '\t').getBytes(UTF_16),
-                "application/vnd.apache.arrow.stream", arrow.toByteArray());
+                "application/x-ndjson",
+                TWO_ROWS.getBytes(UTF_8),
+                "application/x-www-form-urlencoded",
+                TWO_ROWS.getBytes(UTF_8),
+                "application/json",
+                ("[" + TWO_ROWS.strip().replace('\n', ',') + "]").getBytes(UTF_8),
+                "Text/CSV; charset=utf-8",
+                TWO_AS_CSV.getBytes(UTF_8),
+                "text/tab-separated-values",
+                TWO_AS_CSV.replace(',', '\t').getBytes(UTF_16),
+                ARROW,
+                arrowOf(TWO_ROWS, Schema.parse("id long, url string")));
 
         var answers = new ArrayList<CompletableFuture<Http.Response>>();
         for (var body : bodies.entrySet()) {
@@ -225,31 +228,108 @@ class PostedRowsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A body is read before its key is looked up", withExceptions = MultipleFailuresError.class)
-    void aRepeatThatNamesARenamedColumnGetsTheSameAnswer() {
-        create("a long");
+    void aRepeatGetsTheSameAnswerWhateverHasBecomeOfItsColumns() {
+        create("a long, b long, c long, gone long, f float");
         Http keyed = first.with("Idempotency-Key", "k");
-        keyed.post(path, "{\"a\": 1}").ok();
-        change("{'rename_column': 'a', 'to': 'b'}");
-        first.post(path, "{\"b\": 2}").ok();
+        String row = "{\"a\": 1, \"b\": 2, \"c\": 3, \"gone\": 4, \"f\": 0.1}";
+        keyed.post(path, row).ok();
 
-        Http.Response repeat = keyed.post(path, "{\"a\": 1}");
+        for (String change : List.of(
+                "{'widen_column': 'f', 'type': 'double'}",
+                "{'rename_column': 'a', 'to': 'z'}",
+                "{'rename_column': 'b', 'to': 'a'}",
+                "{'rename_column': 'z', 'to': 'b'}",
+                "{'drop_column': 'gone'}",
+                "{'gain_columns': true}")) {
+            change(change);
+            // The node then knows the new columns.
+            first.post(path, "{\"c\": 0}").ok();
 
-        assertSoftly(fault -> fault.assertThat(repeat.status()).isEqualTo(200));
+            assertThat(keyed.post(path, row).ok().toString()).as(change).isEqualTo("{\"rows\":1}");
+            csv.with("Idempotency-Key", "k")
+                    .post(path, "a,b,c,gone,f\n1,2,3,4,0.1\n")
+                    .ok();
+            for (String other : List.of(row.replace("0.1", "7.5"), row.replace('4', '5'), row + row)) {
+                assertThat(keyed.post(path, other).code()).as(change + other).isEqualTo("key_reused");
+            }
+        }
+        assertThat(first.count(table)).isEqualTo(7);
     }
 
     @Test
-    @ExpectedToFail(value = "A widening changes the hashes of floats", withExceptions = MultipleFailuresError.class)
-    void aKeyThatIsReusedForOtherFloatsIsRefusedAfterAWidening() {
-        create("a float, b long");
+    void aPostThatAddedAColumnIsARepeatAtANodeThatHasNotSeenIt() {
+        create("id long");
+        change("{'gain_columns': true}");
+        second.post(path, "{\"id\": 0}").ok();
+
+        for (Http node : List.of(first, second)) {
+            node.with("Idempotency-Key", "k").post(path, "{\"town\": \"Bonn\"}").ok();
+        }
+
+        assertThat(first.count(table)).isEqualTo(2);
+    }
+
+    @Test
+    void aRefusedPostAddsNoColumn() {
+        create("id long not null");
+        change("{'gain_columns': true}");
         Http keyed = first.with("Idempotency-Key", "k");
-        keyed.post(path, "{\"a\": 0.5}").ok();
-        change("{'widen_column': 'a', 'type': 'double'}");
-        first.post(path, "{\"b\": 2}").ok();
+        keyed.post(path, "{\"id\": 1}").ok();
 
-        Http.Response other = keyed.post(path, "{\"a\": 7.5}");
+        assertThat(keyed.post(path, "{\"id\": 1, \"junk\": 3}").code()).isEqualTo("key_reused");
+        assertThat(first.with("Idempotency-Key", "k".repeat(Limits.MAX_KEY_LENGTH + 1))
+                        .post(path, "{\"id\": 1, \"junk\": 3}")
+                        .text())
+                .contains("Idempotency-Key");
+        assertThat(first.post(path, "{\"id\": 2} {\"junk\": 3}").code()).isEqualTo("bad_rows");
+        Schema schema = Schema.parse("id long, junk long");
+        assertThat(post(first.with("Content-Type", ARROW), arrowOf("{\"junk\": 3}", schema))
+                        .code())
+                .isEqualTo("bad_rows");
 
-        assertSoftly(fault -> fault.assertThat(other.status()).isEqualTo(422));
+        assertThat(first.get("/v1/tables/" + table).text()).doesNotContain("junk");
+    }
+
+    @Test
+    void anArrowStreamWhoseWriterDiedIsRefusedAndLeavesItsKeyFree() {
+        first.createTable(table);
+        Http keyed = first.with("Content-Type", ARROW).with("Idempotency-Key", "k");
+        Schema schema = Schema.parse("id long, url string");
+        byte[] start = arrowOf(TWO_ROWS, schema);
+
+        assertThat(post(keyed, Arrays.copyOf(start, start.length - Long.BYTES)).text())
+                .contains("bad_rows", "no end marker");
+
+        post(keyed, arrowOf(Http.rows(0, 5), schema)).ok();
+        assertThat(first.count(table)).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "504b0304140000080800, a zip archive",
+        "425a6839314159265359, compressed with bzip2",
+        "fd377a585a000004e6d6, compressed with xz",
+        "28b52ffd240a51000069, compressed with zstd",
+        "504152311504151e1520, a Parquet file"
+    })
+    void aBodyOfAnotherKindIsNamed(String start, String kind) {
+        first.createTable(table);
+
+        for (Http node : List.of(first, csv, first.with("Content-Type", ARROW))) {
+            assertThat(post(node, HexFormat.of().parseHex(start)).text()).contains("bad_rows", "the body is " + kind);
+        }
+    }
+
+    private static byte[] arrowOf(String jsonLines, Schema schema) {
+        var bytes = new ByteArrayOutputStream();
+        try {
+            BatchWriter writer = FileFormat.ARROW.writer(bytes, schema);
+            writer.write(RowFormats.decode(RowFormat.JSONL, jsonLines.getBytes(UTF_8), schema));
+            writer.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
     }
 
     private void create(String columns) {

@@ -206,6 +206,14 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
+    /** Asks what a tablet knows of a post's key, or of a post without one. It stores nothing. */
+    @JsonTypeName("find_key")
+    record FindKey(
+            TableName table,
+            String tableId,
+            int tablet,
+            @Nullable String key) implements ToTablet<Reply.Key> {}
+
     @JsonTypeName("list_streams")
     record ListStreams(TableName table, String tableId, int tablet) implements ToTablet<Reply.Streams> {}
 
@@ -248,7 +256,7 @@ public sealed interface Call<R extends Reply> {
             PART,
             /**
              * A batch of no stream, which is stored once under the key in {@code cursor}, at that key's tablet. Without a key, any
-             * tablet knows it by {@code stream} and {@code sequence}, for a few minutes. It must be in the latest schema.
+             * tablet knows it by {@code stream} and {@code sequence}, for a few minutes. Only a repeat may be in an earlier schema.
              */
             POST;
 

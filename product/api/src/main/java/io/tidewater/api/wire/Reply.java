@@ -114,6 +114,13 @@ public sealed interface Reply {
         }
     }
 
+    /**
+     * @param schemaId the one in which the key's rows were stored, and in which a repeat has the same digest
+     * @param refusal what a post of any other rows would get
+     */
+    @JsonTypeName("key")
+    record Key(@Nullable Integer schemaId, @Nullable Failure refusal) implements Reply {}
+
     @JsonTypeName("streams")
     record Streams(List<StreamState> streams) implements Reply {}
 

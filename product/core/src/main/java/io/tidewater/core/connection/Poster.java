@@ -3,6 +3,7 @@ package io.tidewater.core.connection;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
@@ -13,6 +14,8 @@ import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,13 +27,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Poster {
     /** The refusals that an outdated definition may be the cause of. */
-    private static final Set<ErrorCode> WORTH_A_LOOK_UP =
-            EnumSet.of(ErrorCode.BAD_ROWS, ErrorCode.BAD_REQUEST, ErrorCode.SCHEMA_CONFLICT, ErrorCode.NO_SUCH_TABLE);
+    private static final Set<ErrorCode> WORTH_A_LOOK_UP = EnumSet.of(
+            ErrorCode.BAD_ROWS,
+            ErrorCode.BAD_REQUEST,
+            ErrorCode.SCHEMA_CONFLICT,
+            ErrorCode.NO_SUCH_TABLE,
+            ErrorCode.KEY_REUSED);
+
+    /** Those that a true repeat can get once the columns have changed. */
+    private static final Set<ErrorCode> WORTH_A_SECOND_READING =
+            EnumSet.of(ErrorCode.BAD_ROWS, ErrorCode.LIMIT_EXCEEDED, ErrorCode.KEY_REUSED);
 
     /** A post's rows. */
     public interface Body {
         /** One batch in the native encoding of the table's last schema. */
         CompletableFuture<byte[]> encodeFor(TableDefinition table);
+
+        /** The columns that the table lacks for these rows. It fails unless all the rows would then fit. */
+        default CompletableFuture<Optional<Schema>> newColumnsFor(TableDefinition table) {
+            return Futures.completed(Optional.empty());
+        }
     }
 
     private record Post(
@@ -59,15 +75,70 @@ public final class Poster {
     }
 
     private CompletableFuture<Long> send(Post post, TableDefinition table) {
-        return post.body
-                .encodeFor(table)
-                .thenCompose(rows -> post.operation.call(callFor(post, table, rows)))
-                .thenApply(Reply.Appended::nextOffset)
+        return append(post, table)
+                .exceptionallyCompose(failure -> reconsider(post, table, failure))
                 .exceptionallyCompose(failure -> sendIfOutdated(post, table, failure));
     }
 
+    private CompletableFuture<Long> append(Post post, TableDefinition table) {
+        return post.body
+                .encodeFor(table)
+                .thenCompose(rows -> post.operation.call(callFor(post, table, rows)))
+                .thenApply(Reply.Appended::nextOffset);
+    }
+
+    /** A refused post may be a repeat from before the columns changed, or may lack only columns that the table would gain. */
+    private CompletableFuture<Long> reconsider(Post post, TableDefinition table, Throwable failure) {
+        boolean mayRepeat =
+                post.key != null && table.schemaId() > 0 && WORTH_A_SECOND_READING.contains(codeOf(failure));
+        boolean mayGain = codeOf(failure) == ErrorCode.BAD_ROWS && table.rules().gainsColumns();
+        if (!mayRepeat && !mayGain) {
+            return Futures.failed(failure);
+        }
+        return post.operation
+                .call(new Call.FindKey(table.name(), table.id(), tabletOf(post, table), post.key))
+                .thenCompose(key -> repeatInFirstSchema(post, table, key).thenCompose(rows -> {
+                    if (rows.isPresent()) {
+                        return Futures.completed(rows.get());
+                    }
+                    // The failure then has the table looked up again.
+                    return (mayGain ? bringColumns(post, table, key) : Futures.done())
+                            .thenCompose(_ -> Futures.failed(failure));
+                }));
+    }
+
+    /** Gives nothing unless the key's rows were stored in an earlier schema, and the body can be read in that. */
+    private CompletableFuture<Optional<Long>> repeatInFirstSchema(Post post, TableDefinition table, Reply.Key key) {
+        Integer first = key.schemaId();
+        if (first == null || first >= table.schemaId()) {
+            return Futures.completed(Optional.empty());
+        }
+        return append(post, table.upTo(first)).thenApply(Optional::of).exceptionallyCompose(failure -> switch (codeOf(
+                failure)) {
+            case BAD_ROWS, LIMIT_EXCEEDED -> Futures.completed(Optional.empty());
+            case SCHEMA_CONFLICT ->
+                Futures.failed(Objects.requireNonNull(key.refusal()).toException());
+            default -> Futures.failed(failure);
+        });
+    }
+
+    /** A post that is to be refused, for its rows or for its key, adds no column. */
+    private CompletableFuture<?> bringColumns(Post post, TableDefinition table, Reply.Key key) {
+        return post.body.newColumnsFor(table).thenCompose(columns -> {
+            if (columns.isEmpty()) {
+                return Futures.done();
+            }
+            if (key.refusal() != null) {
+                throw key.refusal().toException();
+            }
+            return post.operation
+                    .call(new Call.BringColumns(table, columns.get()))
+                    .thenAccept(_ -> {});
+        });
+    }
+
     private CompletableFuture<Long> sendIfOutdated(Post post, TableDefinition tried, Throwable failure) {
-        if (!WORTH_A_LOOK_UP.contains(TidewaterException.from(failure).code())) {
+        if (!WORTH_A_LOOK_UP.contains(codeOf(failure))) {
             return Futures.failed(failure);
         }
         return lookUp(post, tried.name())
@@ -81,14 +152,19 @@ public final class Poster {
         });
     }
 
+    private static ErrorCode codeOf(Throwable failure) {
+        return TidewaterException.from(failure).code();
+    }
+
+    private static int tabletOf(Post post, TableDefinition table) {
+        return post.key == null ? (int) (post.number % table.tablets()) : HashSpace.tabletOf(post.key, table.tablets());
+    }
+
     private Call.Append callFor(Post post, TableDefinition table, byte[] rows) {
-        int tablet = post.key == null
-                ? (int) (post.number % table.tablets())
-                : HashSpace.tabletOf(post.key, table.tablets());
         return new Call.Append(
                 table.name(),
                 table.id(),
-                tablet,
+                tabletOf(post, table),
                 id,
                 0,
                 0,

@@ -37,8 +37,12 @@ final class KeyExpirer {
         long keptMillis = (key == null ? WITHOUT_A_KEY : context.settings().keyRetention()).toMillis();
         long step = Math.ceilDiv(keptMillis, STEPS);
         return sent.asPost(
-                key == null ? "#" + sent.sequence() + " " + sent.stream() : "=" + key,
+                key == null ? "#" + sent.sequence() + " " + sent.stream() : nameOf(key),
                 Math.ceilDiv(now().latestMillis() + keptMillis, step) * step);
+    }
+
+    static String nameOf(String key) {
+        return "=" + key;
     }
 
     /** Must be told of each tablet that has gained keys. A shard that never has any runs no timer. */

@@ -131,6 +131,7 @@ final class Reinstaller {
         String id = switch (to) {
             case Call.Append append -> append.tableId();
             case Call.OpenStream open -> open.tableId();
+            case Call.FindKey find -> find.tableId();
             case Call.ListStreams list -> list.tableId();
             case Call.DeleteStream delete -> delete.tableId();
             case Call.Seal seal -> seal.tableId();

@@ -228,6 +228,7 @@ public final class Shard {
             case Call.Append _ -> throw new IllegalArgumentException("an append comes as a delivery");
             case Call.ScanTable _ -> throw new IllegalArgumentException("a scan is run by the node that receives it");
             case Call.OpenStream call -> streams.open(call, request.reply());
+            case Call.FindKey call -> streams.findKey(call);
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
             case Call.AdoptWriters call -> streams.adopt(call);

@@ -105,6 +105,20 @@ final class StreamCalls {
                 .thenApply(tablet -> new Reply.Streams(tablet.streams().shownStates()));
     }
 
+    CompletableFuture<Reply> findKey(Call.FindKey call) {
+        return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
+                .thenApply(tablet -> {
+                    SavedKey known = call.key() == null ? null : tablet.keys().find(KeyExpirer.nameOf(call.key()));
+                    return new Reply.Key(
+                            known == null || known.inDoubt() ? null : known.schemaId(),
+                            tablet.keys()
+                                    .obstacleToNewRows(
+                                            known, tablet, context.manifest().rationBytes())
+                                    .map(refused -> Reply.Failure.of(refused.code(), refused.message()))
+                                    .orElse(null));
+                });
+    }
+
     CompletableFuture<Reply> adopt(Call.AdoptWriters call) {
         Set<String> stopped = Set.copyOf(call.stoppedTransactions());
         var record = new LogRecord.Adopted(

@@ -85,8 +85,17 @@ public final class ArrowReader implements BatchReader {
 
     /** All the record batches as one batch of a table's schema, still to be validated. One budget covers them all. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
+        return decode(messagesOf(bytes, false), target, limitBytes);
+    }
+
+    /** The same for bytes that may have come through a pipe, so that a stream must have its end marker. */
+    public static RowBatch decodeClosed(byte[] bytes, Schema target, int limitBytes) {
+        return decode(messagesOf(bytes, true), target, limitBytes);
+    }
+
+    private static RowBatch decode(ArrowMessages messages, Schema target, int limitBytes) {
         try {
-            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, false);
+            ArrowReader reader = new ArrowReader(messages, limitBytes, false);
             reader.refuseNotedColumns(target);
             return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes));
         } catch (IOException e) {
@@ -95,13 +104,13 @@ public final class ArrowReader implements BatchReader {
     }
 
     public static Schema schemaOf(byte[] bytes) throws IOException {
-        return new ArrowReader(messagesOf(bytes), Limits.MAX_DECOMPRESSED_BYTES, false).schema();
+        return new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES, false).schema();
     }
 
     /** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
     public static RowBatch decodeFrame(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
         try {
-            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, true);
+            ArrowReader reader = new ArrowReader(messagesOf(bytes, false), limitBytes, true);
             reader.refuseNotedColumns(target);
             return checked(() -> reader.new Sieve(target, limitBytes, rejections).readAll());
         } catch (IOException e) {
@@ -155,10 +164,10 @@ public final class ArrowReader implements BatchReader {
         return !ended || rows.rowCount() > 0;
     }
 
-    private static ArrowMessages messagesOf(byte[] bytes) {
+    private static ArrowMessages messagesOf(byte[] bytes, boolean needsEndMarker) {
         return FileMessages.startsFile(bytes)
                 ? new FileMessages(MemorySegment.ofArray(bytes))
-                : new StreamMessages(bytes);
+                : new StreamMessages(bytes, needsEndMarker);
     }
 
     private static ArrowMessages messagesOf(InputStream in) throws IOException {

@@ -27,8 +27,8 @@ final class StreamMessages extends ArrowMessages {
         this(in, FIRST_READ_BYTES, true);
     }
 
-    StreamMessages(byte[] whole) {
-        this(new ByteArrayInputStream(whole), Math.max(1, whole.length), false);
+    StreamMessages(byte[] whole, boolean needsEndMarker) {
+        this(new ByteArrayInputStream(whole), Math.max(1, whole.length), needsEndMarker);
     }
 
     private StreamMessages(InputStream in, int firstReadBytes, boolean needsEndMarker) {

@@ -88,7 +88,8 @@ public record Grant(Map<String, Role> roles, String bearer) {
     /** A call that is not listed needs the highest role, so that a new one is never open by oversight. */
     private static Role roleFor(Call.ToTablet<?> call) {
         return switch (call) {
-            case Call.Append _, Call.OpenStream _, Call.DeleteStream _, Call.BringColumns _ -> Role.WRITE;
+            case Call.Append _, Call.OpenStream _, Call.DeleteStream _, Call.BringColumns _, Call.FindKey _ ->
+                Role.WRITE;
             case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
             case Call.CommitParts commit when commit.replace() != null && !commit.needsPermit() -> Role.ADMIN;
             case Call.OpenTransaction _, Call.CommitParts _, Call.DeleteTransaction _ -> Role.WRITE;

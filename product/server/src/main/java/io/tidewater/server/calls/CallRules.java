@@ -138,6 +138,10 @@ public final class CallRules {
             case Call.AdoptWriters adopt -> writers(adopt);
             case Call.ConvertRows convert -> schema(convert.schema());
             case Call.DropTable drop -> tableId(drop.tableId());
+            case Call.FindKey find -> {
+                tableId(find.tableId());
+                key(find.key());
+            }
             case Call.ListStreams list -> tableId(list.tableId());
             case Call.Seal seal -> tableId(seal.tableId());
             case Call.Compact compact -> tableId(compact.tableId());
@@ -153,9 +157,7 @@ public final class CallRules {
         within("sequence", append.sequence(), 0, Long.MAX_VALUE);
         cursor(append.cursor());
         if (append.purpose() == Call.Append.Purpose.POST) {
-            if (append.cursor() != null) {
-                name("Idempotency-Key", append.cursor(), Limits.MAX_KEY_LENGTH);
-            }
+            key(append.cursor());
         } else if (append.purpose() != null) {
             require(append.tablet() == 0 && append.offset() == 0, "a transaction's rows have tablet 0 and offset 0");
         }
@@ -165,6 +167,12 @@ public final class CallRules {
             require(UUID.matcher(append.stream()).matches(), "a part's id must be a UUID in lower case");
             require(append.cursor() == null, "a part has no cursor: give it to the commit");
             within("sequence", append.sequence(), 0, Integer.MAX_VALUE - 1);
+        }
+    }
+
+    private static void key(@Nullable String key) {
+        if (key != null) {
+            name("Idempotency-Key", key, Limits.MAX_KEY_LENGTH);
         }
     }
 

@@ -7,19 +7,17 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
-import io.tidewater.api.wire.Call;
 import io.tidewater.core.connection.Poster;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.formats.WholeInput;
-import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.http.Exchange;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Turns a post's body into a batch, within the node's memory for decoding, and brings its new columns to a table that gains them. */
-record PostedBody(Exchange exchange, Caller caller, WholeInput input, DecodingMemory memory, Executor bulk)
-        implements Poster.Body {
+/** Turns a post's body into a batch, within the node's memory for decoding. */
+record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Executor bulk) implements Poster.Body {
     /** Rows seldom take more than this many times their text. Those that do are read again, with room for the stated limit. */
     private static final int USUAL_GROWTH = 8;
 
@@ -33,27 +31,19 @@ record PostedBody(Exchange exchange, Caller caller, WholeInput input, DecodingMe
 
     @Override
     public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
-        return encode(table.schema())
-                .exceptionallyCompose(failure ->
-                        has(failure, ErrorCode.BAD_ROWS) && table.rules().gainsColumns()
-                                // The refusal has the poster look the table up again.
-                                ? bringColumns(table).thenCompose(_ -> Futures.failed(failure))
-                                : Futures.failed(failure));
+        return encode(table.schema());
     }
 
-    /** Every row is checked first, so that a body which will be refused adds no column. */
-    private CompletableFuture<Void> bringColumns(TableDefinition table) {
-        return withMemory(usualBytes(), () -> input.newColumns(table.schema()))
-                .thenCompose(found ->
-                        found.map(columns -> bringIfRowsFit(table, columns)).orElseGet(Futures::done));
-    }
-
-    private CompletableFuture<Void> bringIfRowsFit(TableDefinition table, Schema columns) {
-        return encode(table.history().with(columns))
-                .thenCompose(rows -> BatchCodec.rowCount(rows) == 0
-                        ? Futures.done()
-                        : exchange.tie(caller.call(new Call.BringColumns(table, columns)))
-                                .thenAccept(_ -> {}));
+    @Override
+    public CompletableFuture<Optional<Schema>> newColumnsFor(TableDefinition table) {
+        return withMemory(usualBytes(), () -> input.newColumns(table.schema())).thenCompose(found -> {
+            if (found.isEmpty()) {
+                return Futures.completed(found);
+            }
+            Schema gained = table.history().with(found.get());
+            return encode(gained)
+                    .thenApplyAsync(rows -> BatchCodec.validate(gained, rows) == 0 ? Optional.empty() : found, bulk);
+        });
     }
 
     private CompletableFuture<byte[]> encode(Schema schema) {

@@ -16,6 +16,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,6 +34,17 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
     private static final Pattern CHARSET = Pattern.compile(";\\s*charset=\"?([^\";\\s]+)");
     private static final Pattern FLAG = Pattern.compile(
             "(?:the append command )?--(" + String.join("|", PARAMETERS).replace('_', '-') + ")\\b( ?)");
+
+    private static final int MAGIC_BYTES = 10;
+    private static final String UNPACK = ", which a post cannot be: send the rows plain or gzipped";
+
+    /** By their first bytes. No body has the start of two. */
+    private static final Map<Pattern, String> OTHER_KINDS = Map.of(
+            Pattern.compile("PK\\x03\\x04"), "a zip archive" + UNPACK,
+            Pattern.compile("BZh[1-9]1AY&SY"), "compressed with bzip2" + UNPACK,
+            Pattern.compile("\\xFD7zXZ\\x00"), "compressed with xz" + UNPACK,
+            Pattern.compile("\\x28\\xB5\\x2F\\xFD"), "compressed with zstd" + UNPACK,
+            Pattern.compile("PAR1\\x15"), "a Parquet file: load it with `tidewater append`, or post it as Arrow");
 
     /** {@code notes} hears of what the reading leaves out. */
     static PostedFormat of(Exchange exchange, Consumer<String> notes) {
@@ -87,6 +99,12 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
     TidewaterException explain(TidewaterException refusal, byte[] body) {
         if (refusal.code() != ErrorCode.BAD_ROWS) {
             return refusal;
+        }
+        String start = new String(body, 0, Math.min(body.length, MAGIC_BYTES), StandardCharsets.ISO_8859_1);
+        for (var kind : OTHER_KINDS.entrySet()) {
+            if (kind.getKey().matcher(start).lookingAt()) {
+                return new TidewaterException(ErrorCode.BAD_ROWS, "the body is " + kind.getValue());
+            }
         }
         String message = FLAG.matcher(String.valueOf(refusal.getMessage()))
                 .replaceAll(flag ->

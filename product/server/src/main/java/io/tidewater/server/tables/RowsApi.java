@@ -72,8 +72,7 @@ public final class RowsApi {
         exchange.countBytes(input.plainBytes() - bytes.length);
         Caller caller = client.caller(exchange);
         try {
-            long rows = exchange.await(
-                    poster.post(caller, table, key, new PostedBody(exchange, caller, input, memory, bulk)));
+            long rows = exchange.await(poster.post(caller, table, key, new PostedBody(exchange, input, memory, bulk)));
             return Answer.json(new Posted(rows, notes.isEmpty() ? null : List.copyOf(notes)));
         } catch (TidewaterException refusal) {
             throw how.explain(refusal, bytes);

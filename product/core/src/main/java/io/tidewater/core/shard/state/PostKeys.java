@@ -2,8 +2,6 @@ package io.tidewater.core.shard.state;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.rows.BatchDigest;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -23,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one tablet's recent posts, and the checks that make each post count once. A key goes only by a record, once its
@@ -80,17 +79,34 @@ public final class PostKeys {
         }
     }
 
-    /** Remembers a new post, whose rows must then be stored. For a repeat or a refusal it gives the outcome instead. */
+    /** What is remembered of the post with this name. */
+    public @Nullable SavedKey find(String name) {
+        return byHash.get(hashOf(name));
+    }
+
+    /**
+     * Remembers a new post, whose rows must then be stored. For a repeat or a refusal it gives the outcome instead. A post in
+     * an earlier schema is never stored, so a repeat can safely come in the one that its key's digest was worked out in.
+     */
     Optional<Outcome> take(LogRecord.Append post, Tablet tablet, long ration) {
         TableDefinition table = tablet.definition();
         SavedKey key = keyOf(post);
         SavedKey known = byHash.get(hashOf(key));
-        if (known != null && haveSameRows(known, key, table)) {
+        if (known != null && !known.inDoubt() && known.digest() == key.digest()) {
             return Optional.of(Outcome.DONE);
         }
-        if (post.schemaId() < table.schemaId()) {
-            return refuse(ErrorCode.SCHEMA_CONFLICT, "the columns of " + table.name() + " have changed meanwhile");
+        Optional<Outcome.Refused> obstacle = post.schemaId() < table.schemaId()
+                ? refuse(ErrorCode.SCHEMA_CONFLICT, "the columns of " + table.name() + " have changed meanwhile")
+                : obstacleToNewRows(known, tablet, ration);
+        if (obstacle.isEmpty()) {
+            addIfNew(key);
         }
+        return obstacle.map(Outcome.class::cast);
+    }
+
+    /** Why a post that is no repeat cannot be stored, if it cannot. {@code known} is what its key stands for. */
+    public Optional<Outcome.Refused> obstacleToNewRows(@Nullable SavedKey known, Tablet tablet, long ration) {
+        TableDefinition table = tablet.definition();
         if (known != null) {
             return refuse(
                     ErrorCode.KEY_REUSED,
@@ -118,35 +134,26 @@ public final class PostKeys {
                             + " it no longer knows. Find out which rows are there, run `tidewater stream delete "
                             + table.name() + " " + standIn.get() + "`, and post only the others");
         }
-        addIfNew(key);
         return Optional.empty();
-    }
-
-    /** Only a widening changes the digest of the same text, and only its half for floating-point values. */
-    private static boolean haveSameRows(SavedKey known, SavedKey sent, TableDefinition table) {
-        if (known.inDoubt()) {
-            return false;
-        }
-        Schema first = table.schemas().get(Math.min(known.schemaId(), sent.schemaId()));
-        boolean widened = table.schemas().get(sent.schemaId()).widensAFloatOf(first);
-        return !BatchDigest.differ(known.digest(), sent.digest(), !widened);
     }
 
     /** Rows of nulls add nothing to a batch's digest, so their count goes into its high half. */
     private static SavedKey keyOf(LogRecord.Append post) {
-        ByteBuffer hash = ByteBuffer.wrap(sha256(post.stream()));
+        UUID hash = hashOf(post.stream());
         SavedDigest digest = post.digest();
         return new SavedKey(
-                hash.getLong(),
-                hash.getLong(),
+                hash.getMostSignificantBits(),
+                hash.getLeastSignificantBits(),
                 Objects.requireNonNull(post.keyUntilMillis()),
                 post.schemaId(),
                 (digest == null ? 0 : digest.all()) + ((long) post.rows() << Integer.SIZE));
     }
 
-    private static byte[] sha256(String name) {
+    private static UUID hashOf(String name) {
         try {
-            return MessageDigest.getInstance("SHA-256").digest(name.getBytes(StandardCharsets.UTF_8));
+            ByteBuffer hash =
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(name.getBytes(StandardCharsets.UTF_8)));
+            return new UUID(hash.getLong(), hash.getLong());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
@@ -156,7 +163,7 @@ public final class PostKeys {
         return new UUID(key.high(), key.low());
     }
 
-    private static Optional<Outcome> refuse(ErrorCode code, String why) {
+    private static Optional<Outcome.Refused> refuse(ErrorCode code, String why) {
         return Optional.of(new Outcome.Refused(code, why));
     }
 }
