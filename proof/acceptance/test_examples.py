@@ -83,6 +83,8 @@ def test_the_tarball_runs_the_demo(tmp_path: Path) -> None:
     [launcher] = tmp_path.glob("tidewater-*/tidewater")
 
     assert (launcher.parent / "python/pyproject.toml").exists(), "the README says to install it"
+    with zipfile.ZipFile(launcher.parent / "plugins/tidewater-kafka.jar") as plugin:
+        assert "io/tidewater/kafka/TidewaterSinkConnector.class" in plugin.namelist()
     for page in [launcher.with_name("README.md"), *launcher.parent.glob("docs/*.md")]:
         for link in re.findall(r"\]\(([^)#:]+)[#)]", page.read_text()):
             assert (page.parent / link).exists(), f"{page.name} links to {link}"

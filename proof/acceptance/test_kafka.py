@@ -170,6 +170,17 @@ def test_the_recipe_through_kills_rebalances_a_reset_and_a_new_topic(
         clicks.send()
         clicks.check(worker)
 
+        # A commit for the old topic reaches the new one, which has outgrown it.
+        late = ["connect-web", kafka.ask("offsets", "clicks", "connect-web")]
+        ask_worker(worker, "PUT", "/connectors/web/stop")
+        wait_until(lambda: kafka.ask("commit", "clicks", late), "the tasks to stop")
+        kafka.ask("delete", "clicks")
+        clicks.create_topic()
+        clicks.send(200)
+        assert kafka.ask("commit", "clicks", late)
+        ask_worker(worker, "PUT", "/connectors/web/resume")
+        clicks.check(worker)
+
     def all_are_dead_letters() -> bool:
         letters = kafka.ask("dead-letters", "bad-clicks")
         assert all(clicks.bad[value] in why for value, why in letters.items()), letters

@@ -35,6 +35,15 @@ def test_a_column_is_added_though_a_rival_gets_in_first(
     assert schema.field("mine").type == wanted
 
 
+def test_the_names_that_create_a_table_also_change_it(tw: Client) -> None:
+    names = ["int32", "float32", "utf8", "timestamp[us]"]
+    made = tw.create_table(f"names.t{uuid4().hex}", {f"c{n}": name for n, name in enumerate(names)})
+
+    for n, name in enumerate(names):
+        assert tw.add_column(made.name, f"added{n}", name).schema.types[-1] == made.schema.types[n]
+    assert tw.widen_column(made.name, "added0", "int64").schema.field("added0").type == pa.int64()
+
+
 def test_a_nested_type_is_refused_as_text(tw: Client) -> None:
     table = tw.create_table(f"names.t{uuid4().hex}", {"id": "int64"}).name
 

@@ -9,3 +9,7 @@ the route, or added a transform, and restarted the task lost that record without
 
 Unless errors are tolerated, routing now stops at a partition's first such record. Reporting it first would also do, but would hold back the good rows before it.
 `SinkTest.aRecordThatStopsTheTaskForWantOfATableIsStoredOnceTheRouteIsMended` found ids 0 and 2 before the fix.
+
+**A second reading** found the fix sound, and the kind not closed. A poll's records are taken table by table. If a record's own table was missing or too narrow, a table that came earlier
+had already taken later records, and the flush moved its cursor on. Routing the record there then lost it, as before. A partition now sends nothing while a poll for several tables
+is half taken, and commits no offset past what it holds. `noOtherTablesCursorPassesARecordThatStopsTheTask` has both cases.

@@ -34,6 +34,18 @@ is not left out: its old offset might reach the new topic.
 
 The module is outside `product/`, since nothing there may use it, and `./tidewater` builds without it.
 
+## A commit names its topic
+
+Kafka commits offsets by a topic's name, and a consumer retries a commit for a deleted topic for a minute. One that reached the next topic of that name made the
+next task skip that topic's first records. Each commit's metadata now holds the cluster's id and the topic's, and a task that is given a partition reads it through the admin client.
+If it names another topic of this cluster, the partition is read from its start. The cluster's id is there because MirrorMaker copies metadata along with translated offsets,
+and reading a mirror from its start would double every row. Looking at the id once more before each commit would only have narrowed the race.
+
+## A dead letter adds no column
+
+A record used to have a say in new columns if those could be added, even if another of its values misfitted. It must now fit the schema that its own columns would give,
+and then the one that all such records give together. That encodes a record twice more, only when it brings a column.
+
 ## Tests
 
 `SinkTest` plays Connect's part step by step over a real node, so each race is forced. These removals were tried, in two runs, and each failed the tests of its subject:
@@ -48,3 +60,5 @@ woke with rows in hand and was fenced on all four partitions. An earlier run hun
 - A record that was refused, or jumped over by moving the offsets forward, is not stored by a later reset once the cursor has passed it.
 - Records of a deleted topic that had been fetched and not yet sent are dropped with it.
 - A broker whose metadata lags may give the old id after the consumer has read from the new topic. Those records are then stored twice.
+  Only the partition's leader is sure to know, and the admin client cannot be told which broker to ask for an id. Connect hands a sink neither the id nor the leader's epoch with a record.
+  Offsets that jump back would be a hint, but not in a new topic that has outgrown the old offset, and failing the task for it would only put the skipping off until its restart.

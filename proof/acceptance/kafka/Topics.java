@@ -6,13 +6,16 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -47,6 +50,8 @@ public final class Topics {
                     switch (words.get(0).asText()) {
                         case "create" -> topics.create(topic, words.get(2).asInt());
                         case "delete" -> topics.admin.deleteTopics(List.of(topic)).all().get();
+                        case "offsets" -> topics.readOffsets(words.get(2).asText());
+                        case "commit" -> topics.commit(topic, words.get(2).get(0).asText(), words.get(2).get(1));
                         case "send" -> topics.send(topic, words.get(2));
                         case "dead-letters" -> topics.readDeadLetters(topic);
                         default -> throw new IllegalArgumentException(line);
@@ -72,6 +77,28 @@ public final class Topics {
             each.get();
         }
         return null;
+    }
+
+    /** Each is {@code [partition, offset, metadata]}. */
+    private List<List<Object>> readOffsets(String group) throws Exception {
+        var offsets = new ArrayList<List<Object>>();
+        admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get()
+                .forEach((place, each) -> offsets.add(List.of(place.partition(), each.offset(), each.metadata())));
+        return offsets;
+    }
+
+    /** Says whether it could, which it cannot while the group has members. */
+    private boolean commit(String topic, String group, JsonNode offsets) throws InterruptedException {
+        var all = new HashMap<TopicPartition, OffsetAndMetadata>();
+        for (JsonNode each : offsets) {
+            all.put(new TopicPartition(topic, each.get(0).asInt()), new OffsetAndMetadata(each.get(1).asLong(), each.get(2).asText()));
+        }
+        try {
+            admin.alterConsumerGroupOffsets(group, all).all().get();
+            return true;
+        } catch (ExecutionException refused) {
+            return false;
+        }
     }
 
     /** Each value, with why it was refused. */

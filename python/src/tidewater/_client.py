@@ -122,7 +122,7 @@ class Client:
     def add_column(self, table: str, column: str, column_type: pa.DataType | str) -> Table:
         """Adds an optional column, or a field such as `context.locale`. Writers that are open carry on.
 
-        Its type is an Arrow type or a name such as "long".
+        Its type is an Arrow type or a name such as "long" or "int64".
         """
         return self._run(lambda r: Tables(r).alter(table, lambda old: _schema.with_column(old, column, column_type)))
 

@@ -1,5 +1,6 @@
 """Schemas between Arrow and the Iceberg JSON that nodes speak."""
 
+import contextlib
 import copy
 import itertools
 import re
@@ -174,6 +175,9 @@ def _usual_name(given: str) -> str:
     if "<" in given:
         raise TidewaterError(ErrorCode.BAD_REQUEST, f'"{given}" is a nested type: give it as an Arrow type')
     name = given.strip().lower()
+    if name not in _PRIMITIVES:
+        with contextlib.suppress(ValueError):
+            name = primitive_name(pa.type_for_alias(name)) or name
     return _OTHER_NAMES.get(name, name)
 
 

@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -8,11 +9,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 
 /** Asks Kafka itself for topics' ids. */
 final class Brokers implements TopicIds {
@@ -20,14 +25,46 @@ final class Brokers implements TopicIds {
     private static final int FIRST_ANSWER_MILLIS = 30_000;
 
     private final Admin admin;
+    private final String group;
+    private @Nullable String clusterId;
 
-    Brokers(Map<String, Object> settings) {
-        admin = Admin.create(settings);
+    Brokers(SinkSettings settings) {
+        admin = Admin.create(settings.kafka());
+        group = settings.consumerGroup();
     }
 
     void requireAnswer() {
         answerTo(admin.describeCluster(new DescribeClusterOptions().timeoutMs(FIRST_ANSWER_MILLIS))
                 .clusterId());
+    }
+
+    @Override
+    public String clusterId() {
+        if (clusterId == null) {
+            clusterId = String.valueOf(answerTo(admin.describeCluster().clusterId()));
+        }
+        return clusterId;
+    }
+
+    @Override
+    public Map<TopicPartition, String> fetchCommitNotes(Collection<TopicPartition> partitions) {
+        var asked = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
+        var notes = new HashMap<TopicPartition, String>();
+        try {
+            answerTo(admin.listConsumerGroupOffsets(asked).partitionsToOffsetAndMetadata(group))
+                    .forEach((partition, offset) -> {
+                        if (offset != null) {
+                            notes.put(partition, offset.metadata());
+                        }
+                    });
+        } catch (ConnectException e) {
+            if (!(e.getCause() instanceof GroupAuthorizationException)) {
+                throw e;
+            }
+            throw new ConnectException(
+                    "the " + SinkSettings.KAFKA + "* settings need the right to describe the group " + group, e);
+        }
+        return notes;
     }
 
     @Override

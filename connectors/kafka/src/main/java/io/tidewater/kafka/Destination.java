@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +46,8 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
                     ? new BadRowException(message)
                     : new TidewaterException(ErrorCode.NO_SUCH_TABLE, message);
         }
-        Schema columns = newColumns(rows, new Schema(List.of()), Destination::isWithinLimit)
+        Schema columns = newColumns(
+                        rows, new Schema(List.of()), own -> Optional.of(own).filter(Destination::isWithinLimit))
                 .orElseThrow(
                         () -> new BadRowException("table " + table + " cannot be created from this record's fields"));
         TableRules gaining = TableRules.NONE.withGainsColumns(true);
@@ -87,7 +88,7 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
     private static CompletableFuture<StreamWriter> bringColumns(
             StreamWriter writer, TableDefinition table, List<Row> rows) {
         Optional<Schema> columns = table.rules().gainsColumns()
-                ? newColumns(rows, table.schema(), own -> canGain(table, own))
+                ? newColumns(rows, table.schema(), own -> gained(table, own))
                 : Optional.empty();
         if (columns.isEmpty()) {
             return CompletableFuture.completedFuture(writer);
@@ -104,23 +105,39 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
         });
     }
 
-    /** A row whose own columns would be refused has no say, or it would take the others with it. */
-    private static Optional<Schema> newColumns(List<Row> rows, Schema known, Predicate<Schema> allowed) {
-        return Row.newColumns(
-                rows.stream()
-                        .filter(row -> Row.newColumns(List.of(row), known)
-                                .filter(allowed)
-                                .isPresent())
-                        .toList(),
-                known);
+    /**
+     * Only rows that will be stored have a say. A bad one would add columns for nothing, or take the others with it.
+     *
+     * @param with the schema that some new columns would give, unless they would be refused
+     */
+    private static Optional<Schema> newColumns(List<Row> rows, Schema known, Function<Schema, Optional<Schema>> with) {
+        List<Row> fitting = rows.stream()
+                .filter(row -> Row.newColumns(List.of(row), known)
+                        .flatMap(with)
+                        .filter(row::fits)
+                        .isPresent())
+                .toList();
+        // Rows that fit by themselves may disagree on a column's type.
+        while (true) {
+            Optional<Schema> columns = Row.newColumns(fitting, known);
+            Schema all = columns.flatMap(with).orElse(null);
+            List<Row> agreeing = all == null
+                    ? fitting
+                    : fitting.stream().filter(row -> row.fits(all)).toList();
+            if (agreeing.size() == fitting.size()) {
+                return columns;
+            }
+            fitting = agreeing.isEmpty() ? fitting.subList(0, 1) : agreeing;
+        }
     }
 
-    private static boolean canGain(TableDefinition table, Schema columns) {
+    private static Optional<Schema> gained(TableDefinition table, Schema columns) {
         try {
-            return isWithinLimit(table.history().with(columns))
-                    && columns.names().stream().noneMatch(table.partitionFields()::containsValue);
+            return Optional.of(table.history().with(columns))
+                    .filter(all -> isWithinLimit(all)
+                            && columns.names().stream().noneMatch(table.partitionFields()::containsValue));
         } catch (TidewaterException formerName) {
-            return false;
+            return Optional.empty();
         }
     }
 

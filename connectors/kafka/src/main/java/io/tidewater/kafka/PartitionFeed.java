@@ -38,6 +38,9 @@ final class PartitionFeed {
     private long firstUnsent = NONE;
     private long unsentBytes;
 
+    /** One table has taken records that lie beyond another's, which may yet stop the task. No cursor may pass that one. */
+    private boolean outOfOrder;
+
     /** The id is from before any of the run was fetched, and is null if the topic did not exist. */
     PartitionFeed(TopicPartition partition, @Nullable Uuid topicId, Destination destination, DeadLetters deadLetters) {
         this.topicId = topicId;
@@ -62,7 +65,17 @@ final class PartitionFeed {
     }
 
     /** Takes rows that are {@linkplain #expect expected}, and says how many bytes they added. */
-    long add(TableName table, List<Row> rows) {
+    long add(Map<TableName, List<Row>> tables) {
+        long bytes = 0;
+        outOfOrder = tables.size() > 1;
+        for (var table : tables.entrySet()) {
+            bytes += add(table.getKey(), table.getValue());
+        }
+        outOfOrder = false;
+        return bytes;
+    }
+
+    private long add(TableName table, List<Row> rows) {
         TableFeed feed = feeds.get(table);
         if (feed == null) {
             try {
@@ -87,7 +100,7 @@ final class PartitionFeed {
     }
 
     void send() {
-        if (hasUnsent()) {
+        if (hasUnsent() && !outOfOrder) {
             deadLetters.awaitWritten();
             var stored =
                     CompletableFuture.allOf(unsent.stream().map(TableFeed::send).toArray(CompletableFuture<?>[]::new));

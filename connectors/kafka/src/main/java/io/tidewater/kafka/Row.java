@@ -2,6 +2,8 @@ package io.tidewater.kafka;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,16 @@ record Row(SinkRecord record, Map<String, ?> values) {
 
     long offset() {
         return record.originalKafkaOffset();
+    }
+
+    boolean fits(Schema schema) {
+        try {
+            RowBatchBuilder alone = RowBatch.builder(schema);
+            alone.addRow(values);
+            return alone.sizeBytes() <= TableFeed.MOST_ROW_BYTES;
+        } catch (BadRowException misfit) {
+            return false;
+        }
     }
 
     /** What the rows have and the schema lacks. */

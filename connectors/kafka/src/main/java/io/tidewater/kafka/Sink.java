@@ -68,6 +68,22 @@ final class Sink implements AutoCloseable {
     void assign(Collection<TopicPartition> partitions) {
         Map<String, Uuid> ids = fetchIds(partitions);
         partitions.forEach(partition -> begin(partition, ids.get(partition.topic())));
+        if (!partitions.isEmpty()) {
+            topicIds.fetchCommitNotes(partitions).forEach(this::checkCommit);
+        }
+    }
+
+    /** Kafka forgets a deleted topic's offsets, but a commit that was on its way can reach the next topic of that name. */
+    private void checkCommit(TopicPartition partition, String note) {
+        Uuid id = feedOf(partition).topicId();
+        if (note.startsWith(notePrefix()) && !note.equals(notePrefix() + id)) {
+            readAgain(partition, 0, id, "its committed offset is of an earlier topic of that name");
+        }
+    }
+
+    /** A commit's metadata is this and its topic's id. A mirror may copy it to another cluster, where ids differ rightly. */
+    private String notePrefix() {
+        return "tidewater:" + topicIds.clusterId() + ":";
     }
 
     void revoke(Collection<TopicPartition> partitions) {
@@ -121,8 +137,7 @@ final class Sink implements AutoCloseable {
                         routed.put(partition, rows);
                     }
                 });
-        routed.forEach((partition, tables) ->
-                on(partition, feed -> tables.forEach((table, rows) -> unsentBytes += feed.add(table, rows))));
+        routed.forEach((partition, tables) -> on(partition, feed -> unsentBytes += feed.add(tables)));
         // Last, so that they are not reported again after every wait for Tidewater.
         refused.forEach(bad -> deadLetters.report(bad.getKey(), bad.getValue()));
     }
@@ -172,7 +187,9 @@ final class Sink implements AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> flush(Map<TopicPartition, OffsetAndMetadata> consumed) {
         List<TopicPartition> partitions =
                 consumed.keySet().stream().filter(feeds::containsKey).toList();
+        String notePrefix;
         try {
+            notePrefix = notePrefix();
             send(partitions);
             onEach(partitions, PartitionFeed::awaitStored);
         } catch (RuntimeException e) {
@@ -189,8 +206,10 @@ final class Sink implements AutoCloseable {
         var safe = new HashMap<>(consumed);
         safe.keySet().retainAll(feeds.keySet());
         safe.replaceAll((partition, offset) -> {
-            Long back = rewinds.getOrDefault(partition, askedRewinds.get(partition));
-            return back == null || back > offset.offset() ? offset : new OffsetAndMetadata(back);
+            PartitionFeed feed = feedOf(partition);
+            long back = rewinds.getOrDefault(partition, askedRewinds.getOrDefault(partition, Long.MAX_VALUE));
+            return new OffsetAndMetadata(
+                    Math.min(Math.min(offset.offset(), back), feed.firstUnstored()), notePrefix + feed.topicId());
         });
         return safe;
     }

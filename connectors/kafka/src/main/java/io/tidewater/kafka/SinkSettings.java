@@ -51,7 +51,7 @@ final class SinkSettings extends AbstractConfig {
                         NO_DEFAULT_VALUE,
                         new ConfigDef.NonEmptyString(),
                         HIGH,
-                        "The brokers that hold the topics, which are asked for the topics' ids. Any other setting of an admin client takes the same prefix.")
+                        "The brokers that hold the topics, which are asked for the topics' ids and the connector's offsets. Any other setting of an admin client takes the same prefix.")
                 .define(
                         TABLE,
                         ConfigDef.Type.STRING,
@@ -82,6 +82,7 @@ final class SinkSettings extends AbstractConfig {
                         PARTITION_BY,
                         ConfigDef.Type.STRING,
                         "",
+                        SinkSettings::requirePartitioning,
                         LOW,
                         "How created tables are partitioned, such as day(at).")
                 .define(
@@ -113,6 +114,13 @@ final class SinkSettings extends AbstractConfig {
         };
     }
 
+    private static void requirePartitioning(String key, Object value) {
+        if (value instanceof String terms && !terms.isBlank()) {
+            readBy(list -> PartitionTerm.split(list).forEach(PartitionTerm::checkSyntax))
+                    .ensureValid(key, terms);
+        }
+    }
+
     private static void requireFile(String key, Object value) {
         if (value instanceof String file && !file.isEmpty() && !Files.isReadable(Path.of(file))) {
             throw new ConfigException(key, value, "the worker cannot read that file");
@@ -134,6 +142,11 @@ final class SinkSettings extends AbstractConfig {
 
     String connector() {
         return String.valueOf(originals().get("name"));
+    }
+
+    /** As Connect names it. */
+    String consumerGroup() {
+        return String.valueOf(originals().getOrDefault("consumer.override.group.id", "connect-" + connector()));
     }
 
     boolean toleratesErrors() {

@@ -20,7 +20,7 @@ final class TableFeed {
     private static final int BATCH_BYTES = 1 << 20;
 
     /** It fits beside a batch that is almost full, with room for the encoding. */
-    private static final int MOST_ROW_BYTES = Limits.MAX_BATCH_BYTES - 2 * BATCH_BYTES;
+    static final int MOST_ROW_BYTES = Limits.MAX_BATCH_BYTES - 2 * BATCH_BYTES;
 
     private record Batch(RowBatch rows, long cursor) {}
 

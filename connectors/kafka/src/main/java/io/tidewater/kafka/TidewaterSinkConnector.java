@@ -58,7 +58,7 @@ public final class TidewaterSinkConnector extends SinkConnector {
             String key = e.code() == ErrorCode.UNAUTHENTICATED ? SinkSettings.TOKEN : SinkSettings.URL;
             refuse.accept(key, "cannot use Tidewater: " + e.getMessage());
         }
-        try (var brokers = new Brokers(settings.kafka())) {
+        try (var brokers = new Brokers(settings)) {
             brokers.requireAnswer();
         } catch (KafkaException e) {
             refuse.accept(

@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,6 +15,8 @@ final class FakeTopic implements TopicIds {
     final TreeMap<Long, SinkRecord> records = new TreeMap<>();
     long end;
     long committed;
+    String note = "";
+    String cluster = "first";
     boolean known = true;
     private int incarnation = 1;
 
@@ -34,6 +37,17 @@ final class FakeTopic implements TopicIds {
         records.clear();
         end = 0;
         committed = 0;
+        note = "";
+    }
+
+    @Override
+    public String clusterId() {
+        return cluster;
+    }
+
+    @Override
+    public Map<TopicPartition, String> fetchCommitNotes(Collection<TopicPartition> partitions) {
+        return Map.of(partition, note);
     }
 
     @Override

@@ -64,6 +64,7 @@ final class FakeWorker implements SinkTaskContext {
             var safe = sink.flush(Map.of(topic.partition, new OffsetAndMetadata(position)));
             if (!safe.isEmpty()) {
                 topic.committed = safe.get(topic.partition).offset();
+                topic.note = safe.get(topic.partition).metadata();
                 return this;
             }
             pollBefore(0);

@@ -144,6 +144,23 @@ class SinkTest {
         assertThat(ids(table)).isEqualTo(upTo(5 + length));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOffsetOfAnEarlierTopicCountsOnlyIfAMirrorBroughtIt(boolean mirrored) {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        String note = topic.note;
+        topic.makeAgain();
+        topic.cluster = mirrored ? "second" : topic.cluster;
+        topic.writeIds(mirrored ? 0 : 5, 12);
+        topic.committed = 5;
+        topic.note = note;
+
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(12));
+    }
+
     @Test
     void brokersThatLackTheTopicFailTheTask() {
         topic.known = false;
@@ -218,6 +235,42 @@ class SinkTest {
         worker().catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "narrow"})
+    void noOtherTablesCursorPassesARecordThatStopsTheTask(String kind) {
+        client.createTable(table, "id long, kind string");
+        client.createTable(namespace + ".narrow", "id long");
+        List.of("clicks", kind, "clicks").forEach(each -> topic.write(Map.of("id", topic.end, "kind", each)));
+        FakeWorker strict = worker(byKind, "tidewater.create=false");
+        assertThatThrownBy(strict::poll).hasMessageContaining("offset 1 of clicks-0");
+        strict.commit();
+
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadLetterAddsNoColumn(boolean toATableThatExists) {
+        if (toATableThatExists) {
+            client.createTable(table, "id long");
+            client.gainColumns(table, true);
+            topic.write(Map.of("id", "x", "junk", 1, "flag", "text"));
+        }
+        topic.write(Map.of("id", 0, "flag", true));
+        topic.write(Map.of("id", -1, "flag", List.of(1), "rival", 1));
+        topic.write(Map.of("id", -1, "mixed", List.of(1, List.of(2))));
+
+        FakeWorker worker = worker(DEAD_LETTERS).catchUp();
+
+        assertThat(client.describeTable(table).schema().fields())
+                .map(field -> field.name() + " " + field.type())
+                .containsExactlyInAnyOrder("id long", "flag boolean");
+        assertThat(ids(table)).isEqualTo(upTo(1));
+        assertThat(worker.deadLetters).hasSize(topic.records.size() - 1);
     }
 
     @Test
@@ -342,6 +395,11 @@ class SinkTest {
         "tidewater.table, web.${topik}, write namespace.name",
         "tidewater.tabel, web.clicks, there is no setting",
         "tidewater.ca.file, no-such-file, cannot read",
+        "tidewater.create.partition.by, day(at, write COLUMN",
+        "tidewater.create.partition.by, week(at), write COLUMN",
+        "tidewater.create.partition.by, 'a,,b', write COLUMN",
+        "tidewater.create.partition.by, 'day(at) bucket(4, n)', write COLUMN",
+        "tidewater.create.partition.by, 'day(at), bucket(0, n)', at least 1",
         "tidewater.flush.ms, 0, at least 1",
         "tidewater.kafka.bootstrap.servers, no-port, Invalid url"
     })

@@ -3,11 +3,11 @@ package io.tidewater.api.table;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,7 +35,27 @@ public record PartitionTerm(int fieldId, String transform) {
     /** Whether the transform suits the column's type is not checked here. */
     public static PartitionTerm parse(String text, Schema schema) {
         try {
-            return read(text.strip(), schema);
+            String term = text.strip();
+            ToIntFunction<String> idOf =
+                    column -> schema.primitiveColumn(column).id();
+            return schema.indexOf(term) >= 0 ? new PartitionTerm(idOf.applyAsInt(term), IDENTITY) : read(term, idOf);
+        } catch (TidewaterException e) {
+            throw refusal(text, e);
+        }
+    }
+
+    /** For a table whose columns are not known yet, so a name with a parenthesis or a comma must be quoted. */
+    public static void checkSyntax(String text) {
+        try {
+            PartitionTerm term = read(text.strip(), column -> {
+                if (!column.strip().matches("\".+\"|[^(),\"]+")) {
+                    throw new TidewaterException(ErrorCode.BAD_REQUEST, SYNTAX);
+                }
+                return 0;
+            });
+            if (term.transform.endsWith("[0]")) {
+                throw new TidewaterException(ErrorCode.BAD_REQUEST, "the number must be at least 1");
+            }
         } catch (TidewaterException e) {
             throw refusal(text, e);
         }
@@ -67,31 +87,31 @@ public record PartitionTerm(int fieldId, String transform) {
                 + ")";
     }
 
-    private static PartitionTerm read(String term, Schema schema) {
+    private static PartitionTerm read(String term, ToIntFunction<String> idOf) {
         Matcher call = CALL.matcher(term);
-        if (schema.indexOf(term) >= 0 || !call.matches()) {
-            return new PartitionTerm(schema.primitiveColumn(term).id(), IDENTITY);
+        if (!call.matches()) {
+            return new PartitionTerm(idOf.applyAsInt(term), IDENTITY);
         }
         String transform = call.group(1).toLowerCase(Locale.ROOT);
         String arguments = call.group(3).strip();
         Matcher numberFirst = NUMBER_FIRST.matcher(arguments);
         Matcher numberLast = NUMBER_LAST.matcher(arguments);
         if (call.group(2) != null) {
-            return sized(transform, schema.primitiveColumn(arguments), call.group(2));
+            return sized(transform, idOf.applyAsInt(arguments), call.group(2));
         } else if (numberFirst.matches()) {
-            return sized(transform, schema.primitiveColumn(numberFirst.group(2)), numberFirst.group(1));
+            return sized(transform, idOf.applyAsInt(numberFirst.group(2)), numberFirst.group(1));
         } else if (numberLast.matches()) {
-            return sized(transform, schema.primitiveColumn(numberLast.group(1)), numberLast.group(2));
+            return sized(transform, idOf.applyAsInt(numberLast.group(1)), numberLast.group(2));
         } else if (!transform.matches("identity|(year|month|day|hour)s?")) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, SYNTAX);
         }
-        return new PartitionTerm(schema.primitiveColumn(arguments).id(), transform.replaceFirst("s$", ""));
+        return new PartitionTerm(idOf.applyAsInt(arguments), transform.replaceFirst("s$", ""));
     }
 
-    private static PartitionTerm sized(String transform, Field column, String number) {
+    private static PartitionTerm sized(String transform, int fieldId, String number) {
         if (!transform.equals("bucket") && !transform.equals("truncate")) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, SYNTAX);
         }
-        return new PartitionTerm(column.id(), transform + "[" + Integer.parseInt(number) + "]");
+        return new PartitionTerm(fieldId, transform + "[" + Integer.parseInt(number) + "]");
     }
 }
