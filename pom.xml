@@ -26,6 +26,7 @@
     <module>product/bench</module>
     <module>product/cli</module>
     <module>connectors/kafka</module>
+    <module>connectors/engines</module>
     <module>proof/scenarios</module>
   </modules>
 

@@ -16,6 +16,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import pyarrow as pa
+import trustme
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.table import StaticTable
 
@@ -210,6 +211,35 @@ class DevCluster(Cluster):
     def _serve(self, *arguments: object) -> None:
         self.process = self.spawn(*arguments, stdout=subprocess.PIPE)
         assert self.process.stdout and self.process.stdout.readline().startswith(b"ready")
+
+
+class SecuredCluster(DevCluster):
+    """One node, with TLS and tokens."""
+
+    TOKEN = "admin-0123456789abcdef"
+
+    def __init__(self, directory: Path):
+        authority = trustme.CA()
+        issued = authority.issue_cert("127.0.0.1")
+        files = {
+            "tls-ca": authority.cert_pem.bytes(),
+            "tls-cert": issued.cert_chain_pems[0].bytes(),
+            "tls-key": issued.private_key_pem.bytes(),
+            "tokens-file": f"node * node-0123456789abcdef\nadmin * {self.TOKEN}\n".encode(),
+        }
+        for name, content in files.items():
+            (directory / name).write_bytes(content)
+        super().__init__(directory / "dev", *(f"{name}={directory / name}" for name in files))
+        self.flags = ["--nodes", 1]
+        self.ca_file = str(directory / "tls-ca")
+        self.access = {"TIDEWATER_TOKEN": self.TOKEN, "TIDEWATER_CA_FILE": self.ca_file}
+
+    def start(self) -> None:
+        super().start()
+        self.env |= self.access
+
+    def create(self, table: str, columns: str) -> None:
+        self.run("table", "create", table, "--columns", columns, "--if-not-exists")
 
 
 class MinioCluster(Cluster):

@@ -12,14 +12,13 @@ from pathlib import Path
 
 import pytest
 import tidewater
-import trustme
 from tidewater import TidewaterError
 
 from conftest import running
-from harness import CLEAN_ENV, ROOT, DevCluster, wait_until
+from harness import CLEAN_ENV, ROOT, DevCluster, SecuredCluster, wait_until
 from kafka_cluster import Kafka, ask_worker
 
-TOKEN = "admin-0123456789abcdef"
+TOKEN = SecuredCluster.TOKEN
 PARTITIONS = 4
 
 
@@ -30,19 +29,7 @@ def kafka(tmp_path: Path) -> Iterator[Kafka]:
 
 @pytest.fixture
 def secured(tmp_path: Path) -> Iterator[DevCluster]:
-    authority = trustme.CA()
-    issued = authority.issue_cert("127.0.0.1")
-    files = {
-        "tls-ca": authority.cert_pem.bytes(),
-        "tls-cert": issued.cert_chain_pems[0].bytes(),
-        "tls-key": issued.private_key_pem.bytes(),
-        "tokens-file": f"node * node-0123456789abcdef\nadmin * {TOKEN}\n".encode(),
-    }
-    for name, content in files.items():
-        (tmp_path / name).write_bytes(content)
-    cluster = DevCluster(tmp_path / "dev", *(f"{name}={tmp_path / name}" for name in files))
-    cluster.flags = ["--nodes", 1]
-    yield from running(cluster)
+    yield from running(SecuredCluster(tmp_path))
 
 
 class Clicks:

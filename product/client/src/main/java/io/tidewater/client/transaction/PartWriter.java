@@ -72,7 +72,7 @@ public final class PartWriter {
                         }));
     }
 
-    TableDefinition table() {
+    public TableDefinition table() {
         return table;
     }
 

@@ -1,0 +1,17 @@
+package io.tidewater.engine;
+
+import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Schema;
+import java.util.function.UnaryOperator;
+
+/** Gathers an engine's rows in a table's columns. It is of no use once it has thrown. */
+public interface Rows<R> {
+    void add(R row);
+
+    RowBatchBuilder builder();
+
+    interface Factory<R> {
+        /** {@code bring} is given columns that the table lacks, and gives the schema to write in. */
+        Rows<R> open(Schema schema, UnaryOperator<Schema> bring);
+    }
+}

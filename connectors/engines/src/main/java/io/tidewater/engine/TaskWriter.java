@@ -1,0 +1,82 @@
+package io.tidewater.engine;
+
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.stream.EncodedBatch;
+import io.tidewater.client.stream.StreamOptions;
+import io.tidewater.client.transaction.PartWriter;
+
+/** Takes the rows of one attempt of a task. Nobody sees them unless its output is committed, so a failure needs no cleaning up. */
+public final class TaskWriter<R> implements AutoCloseable {
+    /** Short of a whole batch, so that the part need neither cut nor join. */
+    private static final int BATCH_BYTES = PartWriter.BATCH_BYTES / 8 * 7;
+
+    private static final int ROWS_BETWEEN_WEIGHINGS = 16;
+
+    /** What all the tasks together may carry to a commit. It passes through Spark's driver, or lies in Flink's checkpoint. */
+    private static final int CARRIED_BYTES = 4 << 20;
+
+    private final Tidewater client;
+    private final PartWriter part;
+    private final Rows<R> rows;
+    private long count;
+    private boolean staging;
+
+    /** Fails if the rows' columns do not fit the table, once it has gained those that it may. */
+    public TaskWriter(Tidewater client, String table, Rows.Factory<R> factory) {
+        this.client = client;
+        PartWriter writer = client.async().transactions().stage(client.describeTable(table));
+        this.part = writer;
+        this.rows = factory.open(writer.schema(), columns -> client.await(writer.bringColumns(columns)));
+    }
+
+    public void write(R row) {
+        rows.add(row);
+        if (++count % ROWS_BETWEEN_WEIGHINGS == 0 && rows.builder().sizeBytes() >= BATCH_BYTES) {
+            stageGathered();
+        }
+    }
+
+    /** Returns once every row is staged. */
+    public TaskOutput stage() {
+        stageGathered();
+        return new TaskOutput.Staged(
+                part.table().id(), client.await(part.finish()).toString());
+    }
+
+    /** For jobs that commit often. A commit whose tasks all carry their rows is one write to the log, and makes no small files. */
+    public TaskOutput carryOrStage(int tasks) {
+        if (staging || rows.builder().sizeBytes() > CARRIED_BYTES / tasks) {
+            return stage();
+        }
+        try {
+            var batch = EncodedBatch.of(part.table(), rows.builder().build(), StreamOptions.RejectedRows.FAIL);
+            return new TaskOutput.Carried(
+                    part.table().id(), batch.schemaId(), batch.format() == RowFormat.NATIVE_DOUBLES, batch.bytes());
+        } catch (BadRowException bad) {
+            throw withoutRow(bad);
+        }
+    }
+
+    private void stageGathered() {
+        staging = true;
+        try {
+            RowBatch batch = rows.builder().build();
+            client.await(part.append(batch));
+        } catch (BadRowException bad) {
+            throw withoutRow(bad);
+        }
+    }
+
+    /** A row's place in one batch of one task would only mislead. */
+    private static BadRowException withoutRow(BadRowException bad) {
+        return bad.atRow(-1);
+    }
+
+    @Override
+    public void close() {
+        part.abandon();
+    }
+}

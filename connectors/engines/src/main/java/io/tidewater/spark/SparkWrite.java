@@ -1,0 +1,66 @@
+package io.tidewater.spark;
+
+import io.tidewater.api.filter.Filter;
+import io.tidewater.client.Tidewater;
+import io.tidewater.engine.Target;
+import io.tidewater.engine.TaskWriter;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
+import org.jspecify.annotations.Nullable;
+
+/** One write, or one epoch of a query, while the driver plans it. What cannot succeed is refused here, before any task runs. */
+record SparkWrite(
+        Target target,
+        LogicalWriteInfo info,
+        @Nullable String once,
+        @Nullable String replace,
+        boolean overwrites)
+        implements SupportsTruncate, Write {
+    static final String ONCE = "once";
+    static final String REPLACE = "replace";
+
+    @Override
+    public WriteBuilder truncate() {
+        return new SparkWrite(target, info, once, replace, true);
+    }
+
+    /** Spark does not say whether the user means the whole table or only the frame's partitions, so the user must. */
+    @Override
+    public Write build() {
+        if (overwrites != (replace != null)) {
+            throw Target.refusal(
+                    overwrites
+                            ? "to overwrite, set the option replace to a filter for the rows that go"
+                            : "the option replace needs the mode overwrite, or the output mode complete");
+        }
+        try (Tidewater client = target.connect()) {
+            new TaskWriter<>(client, target.table(), SparkRows.of(info.schema())).close();
+            if (replace != null) {
+                var unused = Filter.parse(replace, client.describeTable(target.table()).schema());
+            }
+        }
+        return this;
+    }
+
+    @Override
+    public BatchWrite toBatch() {
+        return new BatchCommit(target, info.schema(), once, replace);
+    }
+
+    @Override
+    public StreamingWrite toStreaming() {
+        if (once != null) {
+            throw Target.refusal("leave out the option once, since a query stores each epoch once anyway");
+        }
+        return new EpochCommits(target, info.schema(), "spark/" + info.queryId(), replace);
+    }
+
+    @Override
+    public String toString() {
+        return "a write to " + target;
+    }
+}

@@ -1,0 +1,231 @@
+"""Spark stores each row once, whatever happens to its tasks, executors and driver, and to the node."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+import tidewater
+from pyspark import TaskContext
+from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
+
+from conftest import running
+from engines import EVERY_TYPE, FULL_ROW, NULL_ROW, ids_of, recipe, rows_of
+from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, SecuredCluster, wait_for_start, wait_until
+from spark_cluster import SETTINGS, Spark
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecuredCluster]:
+    yield from running(SecuredCluster(tmp_path_factory.mktemp("secured")))
+
+
+@pytest.fixture(scope="module")
+def client(secured: SecuredCluster) -> Iterator[tidewater.Client]:
+    with tidewater.connect(secured.env["TIDEWATER_URL"], token=secured.TOKEN, ca_file=secured.ca_file) as client:
+        yield client
+
+
+@pytest.fixture(scope="module")
+def machines(secured: SecuredCluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Spark]:
+    options = {"url": secured.env["TIDEWATER_URL"], "token": secured.TOKEN, "ca-file": secured.ca_file}
+    settings = {f"spark.datasource.tidewater.{name}": value for name, value in options.items()}
+    speculation = {
+        "spark.speculation": "true",
+        "spark.speculation.quantile": "0.75",
+        "spark.speculation.multiplier": "1",
+        "spark.speculation.efficiency.enabled": "false",
+    }
+    for spark in running(Spark(tmp_path_factory.mktemp("spark"), settings | speculation)):
+        spark.add_executor("127.0.0.1")
+        spark.add_executor("localhost")
+        yield spark
+
+
+@pytest.fixture
+def spark(machines: Spark) -> SparkSession:
+    return machines.session
+
+
+def write(frame: DataFrame, mode: str = "append", **options: Any) -> DataFrameWriter:
+    return frame.write.format("tidewater").mode(mode).options(**options)
+
+
+class Tries:
+    """Four tasks, whose first attempts meet `trouble` after they have staged some rows."""
+
+    ROWS = 1200
+
+    def __init__(self, secured: SecuredCluster, client: tidewater.Client, table: str):
+        secured.create(table, "id long not null, attempt int, filler string")
+        self.client = client
+        self.table = table
+
+    def write(self, spark: SparkSession, trouble: Callable[[int], None]) -> None:
+        size = self.ROWS
+
+        def rows(batches: Any) -> Any:
+            task = TaskContext.get()
+            assert task
+            ids = pa.Table.from_batches(batches)["id"]
+            attempt = pa.array([task.attemptNumber()] * size, pa.int32())
+            yield from pa.table({"id": ids, "attempt": attempt, "filler": ["x" * 16000] * size}).to_batches(50)
+            if task.attemptNumber() == 0:
+                trouble(task.partitionId())
+
+        write(spark.range(0, 4 * size, 1, 4).mapInArrow(rows, "id long, attempt int, filler string")).save(self.table)
+
+    def stored_attempts(self) -> list[int]:
+        stored = self.client.scan(self.table, columns=["id", "attempt"]).to_arrow().to_pylist()
+        assert sorted(row["id"] for row in stored) == list(range(4 * self.ROWS))
+        assert self.client.list_transactions(self.table) == []
+        attempts = sorted({(row["id"] // self.ROWS, row["attempt"]) for row in stored})
+        assert [task for task, _ in attempts] == [0, 1, 2, 3]
+        return [attempt for _, attempt in attempts]
+
+
+def test_a_failed_task_a_killed_executor_and_a_killed_node(
+    machines: Spark, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    def trouble(task: int) -> None:
+        if task == 0:
+            raise OSError("the first attempt fails")
+        if task == 1:
+            (tmp_path / os.environ["EXECUTOR"]).touch()
+        # Two wait, which is too many for Spark to speculate.
+        while task == 1 or (task == 2 and not (tmp_path / "killed").exists()):
+            time.sleep(0.1)
+
+    tries = Tries(secured, client, "web.killed")
+    with ThreadPoolExecutor() as pool:
+        done = pool.submit(tries.write, machines.session, trouble)
+        wait_until(lambda: done.done() or list(tmp_path.iterdir()), "the task that will be killed")
+        [victim] = [int(mark.name) for mark in tmp_path.iterdir()]
+        seen_early = ids_of(client, tries.table)
+        machines.executors[victim].kill()
+        os.kill(secured.pids()["node-0"], signal.SIGKILL)
+        (tmp_path / "killed").touch()
+        machines.add_executor(["127.0.0.1", "localhost"][victim])
+        done.result()
+
+    assert seen_early == []
+    assert min(tries.stored_attempts()[:2]) > 0
+
+
+def test_a_speculative_attempt_overtakes_the_first(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
+    tries = Tries(secured, client, "web.overtaken")
+
+    tries.write(spark, lambda task: time.sleep(PATIENCE_S if task == 3 else 0))
+
+    assert tries.stored_attempts()[3] > 0
+
+
+def test_the_recipe_through_a_killed_driver_and_a_replayed_epoch(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    build = recipe("sh").partition("#")[0].strip()
+    assert build.removeprefix("mvn ") in (ROOT / "scripts/test").read_text(), "it runs that before any suite"
+    for table in ("web.visits", "web.clicks"):
+        secured.create(table, "id long not null, url string")
+    source, checkpoint = tmp_path / "source", tmp_path / "checkpoint"
+    source.mkdir()
+    for file in range(8):
+        # One epoch is too large to be carried.
+        rows = [{"id": id, "url": "/" * (500_000 if file == 6 else 1)} for id in range(10 * file, 10 * file + 10)]
+        (source / f"{file}.json").write_text("\n".join(map(json.dumps, rows)))
+    job = f"""
+visits = spark.range(5)
+clicks = spark.readStream.schema("url string, id long").option("maxFilesPerTrigger", 1).json("{source}")
+{recipe("python")}"""
+    job = job.replace("http://127.0.0.1:7400", secured.env["TIDEWATER_URL"])
+    job = job.replace("/checkpoints/clicks", str(checkpoint))
+
+    start = f"import pyspark\nspark = pyspark.sql.SparkSession.builder.master('local').config(map={SETTINGS}).getOrCreate()"
+    env = CLEAN_ENV | SPARK_ENV | secured.access
+    command = [sys.executable, "-c", f"{start}{job}query.awaitTermination()"]
+    driver = subprocess.Popen(command, env=env | {"SPARK_LOCAL_DIRS": str(tmp_path)}, cwd=tmp_path, process_group=0)
+    try:
+        wait_for_start([driver], (checkpoint / "offsets/2").exists, "the third epoch")
+    finally:
+        os.killpg(driver.pid, signal.SIGKILL)
+        driver.wait()
+    assert ids_of(client, "web.visits") == list(range(5))
+
+    def resume(*forgotten: str) -> None:
+        for file in map(checkpoint.joinpath, forgotten):
+            file.unlink()
+            file.with_name(f".{file.name}.crc").unlink()
+        names: dict[str, Any] = {"spark": spark}
+        exec(job, names)  # noqa: S102
+        try:
+            names["query"].processAllAvailable()
+        finally:
+            names["query"].stop()
+            assert ids_of(client, "web.clicks") == list(range(80))
+
+    resume()
+    # As if the driver had died between the table's commit and its own.
+    resume("commits/7")
+    assert (checkpoint / "commits/7").exists()
+    with pytest.raises(Exception, match="at epoch 6, but web.clicks has its rows up to epoch 7"):
+        resume("commits/7", "offsets/7", "commits/6")
+
+
+def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
+    secured.create("web.types", EVERY_TYPE)
+    frame = spark.sql("""select
+        named_struct('LEVEL', null, 'city', 'Oslo') place, id + 1 ID, true flag, -3Y n, 0.5D ratio, 1e100 score,
+        cast(19.99 as decimal(9,2)) price, -12345678901234567890.1234 total, date'2027-01-05' born,
+        timestamp_ntz'1969-12-31 23:59:59.999999' wall, timestamp'2027-01-05 21:00:00.123456' seen, '/søk' url,
+        x'00ff' body, '123e4567-e89b-12d3-a456-426614174000' ref, array('a', 'b') tags,
+        map('x', cast(null as int)) labels, array(named_struct('x', 1.5F), null) stops from range(1)""")
+
+    write(frame.unionByName(spark.sql("select 2 ID"), allowMissingColumns=True)).save("web.types")
+
+    assert rows_of(client, "web.types") == [FULL_ROW, NULL_ROW]
+
+
+@pytest.mark.parametrize(
+    ("columns", "options", "words"),
+    [
+        ("id, 1 other", {}, 'column "other": the table has no such column'),
+        ("'/' url", {}, 'column "id": the table requires this column'),
+        ("id, 1.5D url", {}, 'column "url": expected string, found double'),
+        ("id, interval 1 day url", {}, 'column "url": no column holds the type interval day'),
+        ("nullif(id, 3) id", {}, 'column "id": a value is required'),
+        ("id, array(id * 1000000000) counts", {}, 'column "counts.element": "3000000000" does not fit in int'),
+        ("id, cast(x'ff' as string) url", {}, 'column "url": the text is not valid UTF-8'),
+        ("id", {"tokn": "x"}, 'there is no option "tokn"'),
+        ("id", {"token": "wrong-0123456789abcdef"}, "token"),
+        ("id", {"mode": "overwrite"}, "set the option replace"),
+        ("id", {"replace": "id > 0"}, "needs the mode overwrite"),
+    ],
+)
+def test_what_does_not_fit_stores_nothing(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, columns: str, options: dict[str, str], words: str
+) -> None:
+    secured.create("web.strict", "id long not null, url string, counts list<int>")
+
+    with pytest.raises(Exception, match=words):
+        write(spark.sql(f"select {columns} from range(0, 4, 1, 2)"), **options).save("web.strict")
+
+    assert ids_of(client, "web.strict") == []
+
+
+def test_once_replace_and_new_columns(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
+    secured.create("web.days", "id long not null")
+    client.gain_columns("web.days")
+
+    for _ in range(2):
+        write(spark.range(4), once="monday").save("web.days")
+    write(spark.sql("select 9 id, array('a') tags"), "overwrite", replace="id >= 2").save("web.days")
+
+    assert rows_of(client, "web.days") == [{"id": 0, "tags": None}, {"id": 1, "tags": None}, {"id": 9, "tags": ["a"]}]
