@@ -14,6 +14,7 @@ from typing import Any
 import pyarrow as pa
 import pytest
 import tidewater
+from pyiceberg.catalog.rest import RestCatalog
 from pyspark import TaskContext
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
 
@@ -218,6 +219,18 @@ def test_what_does_not_fit_stores_nothing(
         write(spark.sql(f"select {columns} from range(0, 4, 1, 2)"), **options).save("web.strict")
 
     assert ids_of(client, "web.strict") == []
+
+
+def test_small_tasks_make_one_file_which_readers_see_at_once(spark: SparkSession, secured: SecuredCluster) -> None:
+    secured.create("web.few", "id long not null")
+
+    write(spark.range(0, 40, 1, 10)).save("web.few")
+
+    trust = {"cabundle": secured.ca_file}
+    catalog = RestCatalog("tw", uri=f"{secured.env['TIDEWATER_URL']}/iceberg", token=secured.TOKEN, ssl=trust)  # type: ignore[arg-type]
+    snapshot = catalog.load_table("web.few").current_snapshot()
+    assert snapshot and snapshot.summary
+    assert (snapshot.summary["total-records"], snapshot.summary["total-data-files"]) == ("40", "1")
 
 
 def test_once_replace_and_new_columns(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:

@@ -15,8 +15,11 @@ public final class TaskWriter<R> implements AutoCloseable {
 
     private static final int ROWS_BETWEEN_WEIGHINGS = 16;
 
-    /** What all the tasks together may carry to a commit. It passes through Spark's driver, or lies in Flink's checkpoint. */
-    private static final int CARRIED_BYTES = 4 << 20;
+    /** Fewer rows than this are not worth a file, and go to the commit with their task's output. */
+    private static final int CARRIED_BYTES = 1 << 20;
+
+    /** What all tasks together may carry. It passes through Spark's driver, or lies in Flink's checkpoint. */
+    private static final int ALL_CARRIED_BYTES = 32 << 20;
 
     private final Tidewater client;
     private final PartWriter part;
@@ -39,17 +42,12 @@ public final class TaskWriter<R> implements AutoCloseable {
         }
     }
 
-    /** Returns once every row is staged. */
-    public TaskOutput stage() {
-        stageGathered();
-        return new TaskOutput.Staged(
-                part.table().id(), client.await(part.finish()).toString());
-    }
-
-    /** For jobs that commit often. A commit whose tasks all carry their rows is one write to the log, and makes no small files. */
-    public TaskOutput carryOrStage(int tasks) {
-        if (staging || rows.builder().sizeBytes() > CARRIED_BYTES / tasks) {
-            return stage();
+    /** Returns once every row is staged, or is in the output. The commit joins this many tasks' outputs. */
+    public TaskOutput finish(int tasks) {
+        if (staging || rows.builder().sizeBytes() > Math.min(CARRIED_BYTES, ALL_CARRIED_BYTES / tasks)) {
+            stageGathered();
+            return new TaskOutput.Staged(
+                    part.table().id(), client.await(part.finish()).toString());
         }
         try {
             var batch = EncodedBatch.of(part.table(), rows.builder().build(), StreamOptions.RejectedRows.FAIL);

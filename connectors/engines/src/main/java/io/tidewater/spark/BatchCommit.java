@@ -1,11 +1,9 @@
 package io.tidewater.spark;
 
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
-import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
-import io.tidewater.engine.TaskOutput;
 import java.util.UUID;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -17,8 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits the output of one attempt of each task. Its tasks stage even a few rows, so that Spark sees them through the catalog
- * as soon as the write returns.
+ * Commits the output of one attempt of each task. Spark sees the rows through the catalog as soon as the write returns.
  *
  * @param once a transaction's name, under which at most one write is ever stored
  */
@@ -41,13 +38,12 @@ record BatchCommit(Target target, StructType schema, @Nullable String once, @Nul
     public void commit(WriterCommitMessage[] messages) {
         String name = "spark/" + (once == null ? UUID.randomUUID() : "once/" + once);
         try (Tidewater client = target.connect()) {
-            TransactionWriter holder =
-                    client.await(client.async().transactions().open(TableName.parse(target.table()), name));
+            var holder = new Holder(client, target.table(), name);
             try {
-                if (holder.commits() > 0) {
+                if (holder.cursor() != null) {
                     LOG.warn("{} already has the write \"{}\", so this one is not stored", target, once);
                 } else {
-                    TaskOutput.commit(client, holder, Tasks.outputs(messages), "done", replace);
+                    holder.publish(Tasks.outputs(messages), "done", replace);
                 }
             } finally {
                 if (once == null) {

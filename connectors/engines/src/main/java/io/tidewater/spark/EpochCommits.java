@@ -1,10 +1,8 @@
 package io.tidewater.spark;
 
-import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
-import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
-import io.tidewater.engine.TaskOutput;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
@@ -32,12 +30,11 @@ record EpochCommits(Target target, StructType schema, String name, @Nullable Str
     @Override
     public void commit(long epoch, WriterCommitMessage[] messages) {
         try (Tidewater client = target.connect()) {
-            TransactionWriter holder =
-                    client.await(client.async().transactions().open(TableName.parse(target.table()), name));
+            var holder = new Holder(client, target.table(), name);
             String cursor = holder.cursor();
             long stored = cursor == null ? epoch - 1 : Long.parseLong(cursor);
             if (stored == epoch - 1) {
-                TaskOutput.commit(client, holder, Tasks.outputs(messages), Long.toString(epoch), replace);
+                holder.commit(Tasks.outputs(messages), Long.toString(epoch), replace);
             } else if (stored != epoch) {
                 throw Target.refusal("the query is at epoch " + epoch + ", but " + target + " has its rows up to epoch "
                         + stored + ", so going on would " + (stored > epoch ? "store rows twice" : "leave rows out")

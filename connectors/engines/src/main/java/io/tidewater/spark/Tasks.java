@@ -6,7 +6,6 @@ import io.tidewater.engine.TaskOutput;
 import io.tidewater.engine.TaskWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
 import org.apache.spark.sql.connector.write.DataWriter;
@@ -28,24 +27,22 @@ record Tasks(Target target, StructType schema, int count) implements DataWriterF
 
     @Override
     public DataWriter<InternalRow> createWriter(int partition, long task) {
-        return new Attempt(this, TaskWriter::stage);
+        return new Attempt(this);
     }
 
     @Override
     public DataWriter<InternalRow> createWriter(int partition, long task, long epoch) {
-        return new Attempt(this, writer -> writer.carryOrStage(count));
+        return new Attempt(this);
     }
 
     /** A task without rows makes no call. */
     private static final class Attempt implements DataWriter<InternalRow> {
         private final Tasks tasks;
-        private final Function<TaskWriter<?>, TaskOutput> finish;
         private final Tidewater client;
         private @Nullable TaskWriter<SpecializedGetters> writer;
 
-        Attempt(Tasks tasks, Function<TaskWriter<?>, TaskOutput> finish) {
+        Attempt(Tasks tasks) {
             this.tasks = tasks;
-            this.finish = finish;
             this.client = tasks.target().connect();
         }
 
@@ -59,7 +56,7 @@ record Tasks(Target target, StructType schema, int count) implements DataWriterF
 
         @Override
         public WriterCommitMessage commit() {
-            return new Message(writer == null ? List.of() : List.of(finish.apply(writer)));
+            return new Message(writer == null ? List.of() : List.of(writer.finish(tasks.count())));
         }
 
         /** Spark closes it next. */

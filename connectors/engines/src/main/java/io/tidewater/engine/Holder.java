@@ -1,0 +1,65 @@
+package io.tidewater.engine;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.transaction.PartWriter;
+import io.tidewater.client.transaction.TransactionWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a transaction's name for one commit of tasks' outputs. That commit fails if anyone opens the name in between. */
+public final class Holder {
+    private final Tidewater client;
+    private final TransactionWriter writer;
+
+    public Holder(Tidewater client, String table, String name) {
+        this.client = client;
+        this.writer = client.await(client.async().transactions().open(TableName.parse(table), name));
+    }
+
+    public @Nullable String cursor() {
+        return writer.cursor();
+    }
+
+    /**
+     * Stores all the outputs with the cursor, or nothing. Rows that pass the filter {@code replace} go in that step. If the
+     * outputs are small and all carried, it takes one write to the log, and makes no file.
+     */
+    public void commit(List<TaskOutput> outputs, String cursor, @Nullable String replace) {
+        client.await(writer.commit(cursor, sort(outputs, writer::appendEncoded), replace));
+    }
+
+    /** The same, but even a few rows reach Iceberg readers at once. */
+    public void publish(List<TaskOutput> outputs, String cursor, @Nullable String replace) {
+        PartWriter carried = client.async().transactions().stage(writer.table());
+        List<Part> parts = sort(outputs, carried::appendEncoded);
+        parts.add(client.await(carried.finish()));
+        client.await(writer.commit(cursor, parts, replace));
+    }
+
+    /** Hands the carried rows to {@code append}, and returns the parts. */
+    private List<Part> sort(List<TaskOutput> outputs, BiFunction<Schema, byte[], CompletableFuture<Void>> append) {
+        TableDefinition table = writer.table();
+        var parts = new ArrayList<Part>();
+        for (TaskOutput output : outputs) {
+            if (!output.tableId().equals(table.id())) {
+                throw new TidewaterException(
+                        ErrorCode.NO_SUCH_TABLE, "these rows were written for an earlier table called " + table.name());
+            } else if (output instanceof TaskOutput.Carried carried) {
+                Schema schema = table.schemas().get(carried.schemaId());
+                client.await(append.apply(carried.doubles() ? schema.withDoubles() : schema, carried.rows()));
+            } else {
+                parts.add(Part.parse(((TaskOutput.Staged) output).part()));
+            }
+        }
+        return parts;
+    }
+}
