@@ -85,6 +85,8 @@ def test_the_tarball_runs_the_demo(tmp_path: Path) -> None:
     assert (launcher.parent / "python/pyproject.toml").exists(), "the README says to install it"
     with zipfile.ZipFile(launcher.parent / "plugins/tidewater-kafka.jar") as plugin:
         assert "io/tidewater/kafka/TidewaterSinkConnector.class" in plugin.namelist()
+    with zipfile.ZipFile(launcher.parent / "plugins/tidewater-engines.jar") as plugin:
+        assert "io/tidewater/spark/TidewaterFormat.class" in plugin.namelist()
     for page in [launcher.with_name("README.md"), *launcher.parent.glob("docs/*.md")]:
         for link in re.findall(r"\]\(([^)#:]+)[#)]", page.read_text()):
             assert (page.parent / link).exists(), f"{page.name} links to {link}"

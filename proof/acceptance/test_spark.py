@@ -3,9 +3,11 @@
 import json
 import os
 import signal
+import ssl
 import subprocess
 import sys
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +16,6 @@ from typing import Any
 import pyarrow as pa
 import pytest
 import tidewater
-from pyiceberg.catalog.rest import RestCatalog
 from pyspark import TaskContext
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
 
@@ -121,7 +122,9 @@ def test_a_failed_task_a_killed_executor_and_a_killed_node(
     assert min(tries.stored_attempts()[:2]) > 0
 
 
-def test_a_speculative_attempt_overtakes_the_first(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
+def test_a_speculative_attempt_overtakes_the_first(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster
+) -> None:
     tries = Tries(secured, client, "web.overtaken")
 
     tries.write(spark, lambda task: time.sleep(PATIENCE_S if task == 3 else 0))
@@ -149,7 +152,9 @@ clicks = spark.readStream.schema("url string, id long").option("maxFilesPerTrigg
     job = job.replace("http://127.0.0.1:7400", secured.env["TIDEWATER_URL"])
     job = job.replace("/checkpoints/clicks", str(checkpoint))
 
-    start = f"import pyspark\nspark = pyspark.sql.SparkSession.builder.master('local').config(map={SETTINGS}).getOrCreate()"
+    start = (
+        f"import pyspark\nspark = pyspark.sql.SparkSession.builder.master('local').config(map={SETTINGS}).getOrCreate()"
+    )
     env = CLEAN_ENV | SPARK_ENV | secured.access
     command = [sys.executable, "-c", f"{start}{job}query.awaitTermination()"]
     driver = subprocess.Popen(command, env=env | {"SPARK_LOCAL_DIRS": str(tmp_path)}, cwd=tmp_path, process_group=0)
@@ -211,7 +216,12 @@ def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secur
     ],
 )
 def test_what_does_not_fit_stores_nothing(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, columns: str, options: dict[str, str], words: str
+    spark: SparkSession,
+    client: tidewater.Client,
+    secured: SecuredCluster,
+    columns: str,
+    options: dict[str, str],
+    words: str,
 ) -> None:
     secured.create("web.strict", "id long not null, url string, counts list<int>")
 
@@ -226,11 +236,11 @@ def test_small_tasks_make_one_file_which_readers_see_at_once(spark: SparkSession
 
     write(spark.range(0, 40, 1, 10)).save("web.few")
 
-    trust = {"cabundle": secured.ca_file}
-    catalog = RestCatalog("tw", uri=f"{secured.env['TIDEWATER_URL']}/iceberg", token=secured.TOKEN, ssl=trust)  # type: ignore[arg-type]
-    snapshot = catalog.load_table("web.few").current_snapshot()
-    assert snapshot and snapshot.summary
-    assert (snapshot.summary["total-records"], snapshot.summary["total-data-files"]) == ("40", "1")
+    url = f"{secured.env['TIDEWATER_URL']}/iceberg/v1/namespaces/web/tables/few"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {secured.TOKEN}"})
+    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=secured.ca_file)) as response:
+        summary = json.load(response)["metadata"]["snapshots"][-1]["summary"]
+    assert (summary["total-records"], summary["total-data-files"]) == ("40", "1")
 
 
 def test_once_replace_and_new_columns(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
