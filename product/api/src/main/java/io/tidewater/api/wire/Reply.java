@@ -115,6 +115,8 @@ public sealed interface Reply {
     }
 
     /**
+     * What a tablet knows of a post's key.
+     *
      * @param schemaId the one in which the key's rows were stored, and in which a repeat has the same digest
      * @param refusal what a post of any other rows would get
      */
