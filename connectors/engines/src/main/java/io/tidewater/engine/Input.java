@@ -32,10 +32,13 @@ public sealed interface Input<H> {
     }
 
     /**
+     * A type that is not nested.
+     *
      * @param value gives an object for the value rules
      * @param exact spares that object where the column has this very type
      */
-    record Scalar<H>(Type type, Getter<H, Object> value, @Nullable Copier<H> exact) implements Input<H> {}
+    record Scalar<H>(
+            Type type, Getter<H, Object> value, @Nullable Copier<H> exact) implements Input<H> {}
 
     record ListOf<H>(Input<H> element, Getter<H, H> elements) implements Input<H> {
         @Override

@@ -13,7 +13,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table, and how to reach it. Without a token or a CA file, each process goes by its own {@code TIDEWATER_*} variables. */
-public record Target(String url, String table, @Nullable String token, @Nullable String caFile) implements Serializable {
+public record Target(
+        String url,
+        String table,
+        @Nullable String token,
+        @Nullable String caFile) implements Serializable {
     public static final List<String> OPTIONS = List.of("url", "table", "token", "ca-file");
 
     /** Refuses any option that is neither one of {@link #OPTIONS} nor of {@code others}. */

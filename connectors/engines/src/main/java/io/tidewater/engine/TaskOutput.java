@@ -10,5 +10,4 @@ public sealed interface TaskOutput extends Serializable {
 
     /** Rows that are too few to be worth a file, in the native encoding, with floats as doubles if {@code doubles}. */
     record Carried(String tableId, int schemaId, boolean doubles, byte[] rows) implements TaskOutput {}
-
 }

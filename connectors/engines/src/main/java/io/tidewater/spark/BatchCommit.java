@@ -19,8 +19,11 @@ import org.slf4j.LoggerFactory;
  *
  * @param once a transaction's name, under which at most one write is ever stored
  */
-record BatchCommit(Target target, StructType schema, @Nullable String once, @Nullable String replace)
-        implements BatchWrite {
+record BatchCommit(
+        Target target,
+        StructType schema,
+        @Nullable String once,
+        @Nullable String replace) implements BatchWrite {
     private static final Logger LOG = LoggerFactory.getLogger(BatchCommit.class);
 
     @Override

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name holds the query's id, which lasts as long as its checkpoint folder, and so as long as its epochs' numbers
  */
-record EpochCommits(Target target, StructType schema, String name, @Nullable String replace) implements StreamingWrite {
+record EpochCommits(
+        Target target,
+        StructType schema,
+        String name,
+        @Nullable String replace) implements StreamingWrite {
     @Override
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
         return new Tasks(target, schema, info.numPartitions());

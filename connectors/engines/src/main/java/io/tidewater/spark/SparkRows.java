@@ -94,7 +94,9 @@ final class SparkRows implements Input.Holders<SpecializedGetters> {
             return scalar(Type.LONG, SpecializedGetters::getLong, LONGS);
         } else if (type instanceof FloatType) {
             return scalar(
-                    Type.FLOAT, SpecializedGetters::getFloat, (row, at, column) -> column.appendFloat(row.getFloat(at)));
+                    Type.FLOAT,
+                    SpecializedGetters::getFloat,
+                    (row, at, column) -> column.appendFloat(row.getFloat(at)));
         } else if (type instanceof DoubleType) {
             return scalar(
                     Type.DOUBLE,
@@ -115,7 +117,8 @@ final class SparkRows implements Input.Holders<SpecializedGetters> {
             return scalar(
                     Type.STRING,
                     (row, at) -> textOrBytes(row.getUTF8String(at)),
-                    (row, at, column) -> column.appendBytes(row.getUTF8String(at).getBytes()));
+                    (row, at, column) ->
+                            column.appendBytes(row.getUTF8String(at).getBytes()));
         } else if (type instanceof BinaryType) {
             return scalar(Type.BINARY, SpecializedGetters::getBinary, null);
         }

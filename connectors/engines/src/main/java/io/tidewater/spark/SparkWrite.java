@@ -18,8 +18,7 @@ record SparkWrite(
         LogicalWriteInfo info,
         @Nullable String once,
         @Nullable String replace,
-        boolean overwrites)
-        implements SupportsTruncate, Write {
+        boolean overwrites) implements SupportsTruncate, Write {
     static final String ONCE = "once";
     static final String REPLACE = "replace";
 
@@ -40,7 +39,8 @@ record SparkWrite(
         try (Tidewater client = target.connect()) {
             new TaskWriter<>(client, target.table(), SparkRows.of(info.schema())).close();
             if (replace != null) {
-                var unused = Filter.parse(replace, client.describeTable(target.table()).schema());
+                var unused = Filter.parse(
+                        replace, client.describeTable(target.table()).schema());
             }
         }
         return this;
