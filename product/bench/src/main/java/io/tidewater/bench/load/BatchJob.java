@@ -69,12 +69,12 @@ record BatchJob(Arrival arrival, Workload.Commit commit, Stage stage) {
                 output.append(batch.select(IntStream.range(0, batch.rowCount())
                         .filter(row -> commit.keeps(ids[row]))
                         .toArray()));
-                read.add(batch);
+                read.addForLater(batch);
             }
         }
         long number = output.commit(receipt.position());
         long ended = stage.clock().micros();
-        return stage.comparing(() -> stage.recorder()
+        return stage.lull().after(() -> stage.recorder()
                 .add(new History.Commit(
                         arrival.number(),
                         table.number(),

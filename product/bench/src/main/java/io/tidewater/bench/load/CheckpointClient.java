@@ -20,6 +20,7 @@ final class CheckpointClient {
     private final Stage stage;
     private final AtomicInteger requests = new AtomicInteger();
     private final AtomicInteger rejections = new AtomicInteger();
+    private final List<Receipt> received = new ArrayList<>();
     private volatile long sealedMicros;
 
     CheckpointClient(Arrival arrival, Stage stage) {
@@ -31,6 +32,7 @@ final class CheckpointClient {
         stage.starting(arrival.dueMicros());
         long began = stage.clock().micros();
         var checks = new ArrayList<Runnable>();
+        stage.lull().clientCame();
         try (Tidewater client = stage.dataset().access().connect(this::observed)) {
             if (arrival.commit() == null) {
                 checkpoint(client, began);
@@ -45,6 +47,8 @@ final class CheckpointClient {
                 }
             }
         } finally {
+            stage.lull().clientLeft();
+            stage.recorder().passOn(received);
             checks.forEach(Runnable::run);
         }
     }
@@ -56,6 +60,7 @@ final class CheckpointClient {
                     .map(table -> stage.dataset().nameOf(table).toString())
                     .toList());
             success = new History.Success(sealedMicros, stage.clock().micros(), receipts);
+            received.addAll(receipts);
             return receipts;
         } finally {
             stage.recorder()

@@ -28,7 +28,10 @@ final class Dataset {
 
     /** Whoever waits for a read. */
     interface Reader {
-        Reader PATIENT = new Reader() {};
+        Reader TIMED = Inspection::addForLater;
+
+        /** Has the batch inspected. */
+        void take(Inspection inspection, RowBatch batch);
 
         default void progressed() {}
 
@@ -75,7 +78,7 @@ final class Dataset {
             try (Scan scan = client.scan(nameOf(table).toString(), request)) {
                 var inspection = new Inspection(makerOf(table), request.columns() == null);
                 for (RowBatch batch : scan) {
-                    inspection.add(batch);
+                    reader.take(inspection, batch);
                     reader.progressed();
                 }
                 reader.progressed();

@@ -1,5 +1,7 @@
 package io.tidewater.bench.load;
 
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.bench.data.Inspection;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.bench.history.Output;
@@ -105,6 +107,11 @@ public final class FinalReader implements Dataset.Reader, AutoCloseable {
     @Override
     public boolean isPatient() {
         return !watchdog.isShutdown();
+    }
+
+    @Override
+    public void take(Inspection inspection, RowBatch batch) {
+        inspection.add(batch);
     }
 
     @Override

@@ -20,16 +20,18 @@ final class Recorder {
     private final Latencies lateness = new Latencies();
     private final Consumer<Receipt> receipts;
 
-    /** @param receipts told of each as it arrives, since it may expire before the history is complete */
+    /** @param receipts told of each once its client has ended, since it may expire before the history is complete */
     Recorder(Consumer<Receipt> receipts) {
         this.receipts = receipts;
     }
 
     synchronized void add(History.Checkpoint checkpoint) {
         checkpoints.add(checkpoint);
-        if (checkpoint.success() != null) {
-            checkpoint.success().receipts().forEach(receipts);
-        }
+    }
+
+    /** This writes to a file, so it holds no lock that timed work needs. */
+    void passOn(List<Receipt> received) {
+        received.forEach(receipts);
     }
 
     synchronized void add(History.Scan scan) {

@@ -43,10 +43,13 @@ final class Rehearsal {
         int bursts = Math.clamp((plan.arrivals().size() + plan.jobs().size()) / 50, 5, 30);
         int clients = Math.clamp(plan.arrivals().size() / 10, 1, MAX_CLIENTS_A_BURST);
         var schedule = new Schedule(0, BURST_MICROS, bursts);
-        // A client decodes such reads itself, and filtered ones mostly not.
-        boolean readsWholeTables = real.checkpoints().stream()
+        // A client decodes whole tables itself, and filtered reads mostly not.
+        BaseRead read = real.checkpoints().stream()
                 .map(Burst::read)
-                .anyMatch(read -> read != null && read.scope().lastMicros() == null);
+                .filter(each -> each != null && each.scope().lastMicros() == null)
+                .map(each -> new BaseRead(Math.max(0.1, each.share()), new Scope(null, true)))
+                .findFirst()
+                .orElse(new BaseRead(0.1, new Scope(BURST_MICROS, true)));
         return new Workload(
                 real.name(),
                 real.seed(),
@@ -67,7 +70,7 @@ final class Rehearsal {
                         null,
                         new Range(1, 1),
                         null,
-                        new BaseRead(0.1, new Scope(readsWholeTables ? null : BURST_MICROS, true)),
+                        read,
                         real.checkpoints().stream()
                                 .map(Burst::commit)
                                 .filter(Objects::nonNull)

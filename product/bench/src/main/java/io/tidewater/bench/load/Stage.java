@@ -9,10 +9,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** What every job, checkpoint client and read of a load process shares once time 0 is known. */
-record Stage(Dataset dataset, RunClock clock, Recorder recorder, long warmupMicros) {
-    /** Thousands of reads that end together must leave the cores to those that are still being timed. */
-    private static final Semaphore COMPARING = new Semaphore(1);
-
+record Stage(Dataset dataset, RunClock clock, Recorder recorder, Lull lull, long warmupMicros) {
     /** Notes that work which fell due at this time starts now. */
     void starting(long dueMicros) {
         if (dueMicros >= warmupMicros) {
@@ -29,9 +26,9 @@ record Stage(Dataset dataset, RunClock clock, Recorder recorder, long warmupMicr
     Runnable read(Tidewater client, Read read, @Nullable Integer arrival, long boundMicros)
             throws InterruptedException {
         long dueMicros = arrival == null ? read.dueMicros() : clock.micros();
-        Inspection found = dataset.read(client, read, arrival != null, Dataset.Reader.PATIENT);
+        Inspection found = dataset.read(client, read, arrival != null, Dataset.Reader.TIMED);
         long endedMicros = clock.micros();
-        return comparing(() -> recorder.add(new History.Scan(
+        return lull.after(() -> recorder.add(new History.Scan(
                 read.table().number(),
                 arrival,
                 boundMicros,
@@ -39,17 +36,5 @@ record Stage(Dataset dataset, RunClock clock, Recorder recorder, long warmupMicr
                 dueMicros,
                 endedMicros,
                 found.result())));
-    }
-
-    /** Makes the work wait for its turn among those that compare what was read. */
-    Runnable comparing(Runnable work) {
-        return () -> {
-            COMPARING.acquireUninterruptibly();
-            try {
-                work.run();
-            } finally {
-                COMPARING.release();
-            }
-        };
     }
 }

@@ -94,6 +94,24 @@ class RowMakerTest {
         assertThat(found.firstWrong()).startsWith("row 2007 of stream 3, whose tags is [forged], not ");
     }
 
+    @Test
+    void aTimedReadFindsAChangedValueOnceItIsOver() {
+        var changed = new HashMap<>(batch.row(7));
+        changed.put("tags", List.of("forged"));
+        var builder = RowBatch.builder(maker.schema());
+        builder.addRow(changed);
+        var inspection = new Inspection(maker, true);
+
+        inspection.addForLater(batch.slice(0, 5));
+        inspection.addForLater(RowBatch.concat(List.of(batch.slice(5, 7), builder.build())));
+        inspection.addForLater(batch.slice(8, 20));
+
+        Sighting found = inspection.result();
+        assertThat(found.ids().count()).isEqualTo(20);
+        assertThat(found.wrongRows()).isEqualTo(3);
+        assertThat(found.firstWrong()).isEqualTo("one of the 3 that were read from row 2005 of stream 3 on");
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.8, 1, 1.5})
     void zipfRanksHaveTheirWeightsInTheHeadAndInTheTail(double skew) {
