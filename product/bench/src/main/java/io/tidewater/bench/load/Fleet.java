@@ -40,6 +40,8 @@ public final class Fleet implements AutoCloseable {
     private static final long LEAST_HEAP_BYTES = 128 << 20;
     private static final long HEAP_BYTES_A_CLIENT = 1 << 20;
 
+    private static final int YOUNG_PERCENT = 50;
+
     private final List<Member> members = new CopyOnWriteArrayList<>();
     private long mostHeapBytes = MOST_HEAP_BYTES;
 
@@ -89,7 +91,11 @@ public final class Fleet implements AutoCloseable {
                 // Threads for every core in every process would each wake for one request at a time.
                 "-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cores, count)),
                 "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20");
+                // A pause costs what is in flight, so a goal for pauses would only make them more frequent in a burst.
+                "-XX:G1NewSizePercent=" + YOUNG_PERCENT,
+                "-XX:G1MaxNewSizePercent=" + YOUNG_PERCENT,
+                // The heap grows only when it is full. Touching fresh memory stops every client for half a second.
+                "-XX:GCTimeRatio=0");
         for (int i = 0; i < count; i++) {
             var desk = new Desk(Files.createDirectories(dir.resolve("load-" + i)));
             CborFiles.write(desk.assignment(), new Assignment(workload, access, rehearsal, machine.divided(i, count)));
