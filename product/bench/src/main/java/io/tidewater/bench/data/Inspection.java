@@ -1,16 +1,16 @@
 package io.tidewater.bench.data;
 
-import java.util.zip.CRC32C;
 import io.tidewater.api.rows.BatchCodec;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.bench.history.RowIds;
 import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Stream;
 import io.tidewater.bench.workload.ColumnSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the batches of one read, notes their row ids, and compares their values with those written. */
@@ -75,7 +75,8 @@ public final class Inspection {
         if (!written.schema().equals(found.schema) || checksumOf(written) != found.checksum) {
             if (wrongRows == 0) {
                 firstWrong = "one of the %d that were read from row %d of stream %d on"
-                        .formatted(found.rowIds.length, Stream.rowOf(found.rowIds[0]), Stream.numberOf(found.rowIds[0]));
+                        .formatted(
+                                found.rowIds.length, Stream.rowOf(found.rowIds[0]), Stream.numberOf(found.rowIds[0]));
             }
             wrongRows += found.rowIds.length;
         }

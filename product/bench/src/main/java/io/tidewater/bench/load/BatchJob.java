@@ -74,14 +74,15 @@ record BatchJob(Arrival arrival, Workload.Commit commit, Stage stage) {
         }
         long number = output.commit(receipt.position());
         long ended = stage.clock().micros();
-        return stage.lull().after(() -> stage.recorder()
-                .add(new History.Commit(
-                        arrival.number(),
-                        table.number(),
-                        number,
-                        since,
-                        Objects.requireNonNull(receipt.position()),
-                        ended,
-                        read.result())));
+        return stage.lull()
+                .after(() -> stage.recorder()
+                        .add(new History.Commit(
+                                arrival.number(),
+                                table.number(),
+                                number,
+                                since,
+                                Objects.requireNonNull(receipt.position()),
+                                ended,
+                                read.result())));
     }
 }

@@ -1,9 +1,9 @@
 package io.tidewater.bench.load;
 
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.bench.data.Inspection;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.StreamState;
+import io.tidewater.bench.data.Inspection;
 import io.tidewater.bench.history.Output;
 import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;

@@ -47,7 +47,8 @@ final class Load {
 
     /** Returns when all the work has ended, or at the workload's deadline. */
     History run(RunClock clock) throws InterruptedException {
-        var stage = new Stage(dataset, clock, recorder, new Lull(), plan.workload().warmupMicros());
+        var stage =
+                new Stage(dataset, clock, recorder, new Lull(), plan.workload().warmupMicros());
         List<IngestJob> jobs =
                 ready.stream().map(job -> new IngestJob(job, stage)).toList();
         jobs.forEach(job -> start("a job", job::run));

@@ -29,7 +29,8 @@ final class Lull {
     /** The same work, which first waits until no checkpoint client is at work, and then for its turn. */
     Runnable after(Runnable work) {
         return () -> {
-            next().completeOnTimeout(null, LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+            next().completeOnTimeout(null, LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
             turn.acquireUninterruptibly();
             try {
                 work.run();

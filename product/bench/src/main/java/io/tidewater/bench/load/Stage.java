@@ -5,7 +5,6 @@ import io.tidewater.bench.history.History;
 import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.plan.Read;
 import io.tidewater.client.Tidewater;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** What every job, checkpoint client and read of a load process shares once time 0 is known. */

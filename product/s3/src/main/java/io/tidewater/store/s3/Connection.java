@@ -21,6 +21,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Arrays;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,6 +46,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             Meter meter) {}
 
     private static final long WORTH_ASKING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Reading this much of an answer that nobody wants costs less than a new connection. */
+    private static final long MOST_UNWANTED_BYTES = 64 << 10;
 
     private final Channel channel;
     private final InetAddress address;
@@ -101,6 +105,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return exchange != null && exchange.equals(some);
     }
 
+    /** The request has been handed over whole, and nothing has come back. */
+    boolean onlyAwaitsAnswer() {
+        return sentWhole && head == null;
+    }
+
     void close() {
         channel.close();
     }
@@ -150,7 +159,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (part instanceof HttpResponse response && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             head = response;
             boolean bodiless = exchange.request().method().equals(HttpMethod.HEAD);
-            received = new byte[bodiless ? 0 : Math.toIntExact(HttpUtil.getContentLength(response, 0L))];
+            long length = bodiless ? 0 : HttpUtil.getContentLength(response, 0L);
+            if (exchange.answer().isDone() && length > MOST_UNWANTED_BYTES) {
+                fail(new CancellationException());
+                return;
+            }
+            received = new byte[Math.toIntExact(length)];
             receivedBytes = 0;
             exchange.meter().announce(received.length);
         }

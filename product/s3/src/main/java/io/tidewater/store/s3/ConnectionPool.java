@@ -39,6 +39,9 @@ final class ConnectionPool {
     /** A store that is slow to take connections is made slower by each further one. */
     static final int MOST_OPENING = 64;
 
+    /** The loser of a hedged request is mostly answered within this, and then its connection need not be made again. */
+    private static final long GRACE_MILLIS = 250;
+
     private static final int MOST_OPENED_A_SWEEP = 4;
     private static final int MOST_ADDRESSES_TRIED = 8;
 
@@ -140,9 +143,22 @@ final class ConnectionPool {
                         addresses.answered(connection.address());
                     } else if (connection.carries(exchange)) {
                         addresses.abandoned(connection.address());
-                        connection.close();
+                        abandon(connection, exchange);
                     }
                 }));
+    }
+
+    private void abandon(Connection connection, Exchange exchange) {
+        Runnable close = () -> {
+            if (connection.carries(exchange)) {
+                connection.close();
+            }
+        };
+        if (connection.onlyAwaitsAnswer()) {
+            loop.schedule(close, GRACE_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            close.run();
+        }
     }
 
     /** Nothing has been sent while a connection is being made, so another address can be tried at once. */

@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries requests to the store. Log writes and heartbeats have a loop and connections of their own, so that a burst's
- * uploads and handshakes never stand before them. Cancelling a future closes its connection. Futures complete on a loop,
+ * uploads and handshakes never stand before them. Cancelling a future closes its connection, unless a short answer soon comes. Futures complete on a loop,
  * so whatever follows them must be brief. Thread-safe.
  */
 final class ObjectTransport implements AutoCloseable {

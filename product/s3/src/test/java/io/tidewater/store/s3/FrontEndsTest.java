@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -168,6 +169,28 @@ class FrontEndsTest {
         IntStream.range(0, 4).forEach(i -> bucket.putIfAbsent("later" + i, BODY));
 
         assertThat(take(4)).map(FrontEndsTest::addressOf).hasSameElementsAs(addresses(1));
+    }
+
+    @Test
+    void theLoserOfARaceKeepsItsConnectionIfItIsSoonAnswered() throws Exception {
+        names.answer = addresses(0);
+        var used = new ArrayList<InetSocketAddress>();
+
+        // A busy machine may answer a round too late, so any connection that serves twice will do.
+        while (used.size() < 50 && Set.copyOf(used).size() == used.size()) {
+            var loser = bucket.putIfAbsent("k" + used.size(), BODY);
+            HttpExchange exchange = arrived.take();
+            used.add(exchange.getRemoteAddress());
+            loser.cancel(true);
+            transport.promptLoop().submit(() -> {}).sync();
+            try {
+                answer(exchange, 200);
+            } catch (IOException _) {
+                // The connection has been closed.
+            }
+        }
+
+        assertThat(Set.copyOf(used)).hasSizeLessThan(used.size());
     }
 
     @Test
