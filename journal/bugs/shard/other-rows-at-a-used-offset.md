@@ -31,3 +31,16 @@ the ration decides by it which logged opens count, and old logs must replay alik
 
 **Later.** The reply to such a repeat now says `unverified`. It cannot be refused, since a writer with several batches in flight is told to send again from the oldest, and released clients do.
 Digests of more batches would only move the edge, and cost memory in every stream. On a connection that reply is a JSON frame, which released clients read for any call.
+
+**Later still: the first row.** One used offset is far likelier than the others. A job that ignores `next_offset` and starts over begins at 0, and if its new rows were fewer than the old ones before
+the last batch, all were dropped. A stream now keeps its first row's hash for good, so that job is refused at its first batch, however it cuts them. It costs 24 bytes of heap and about 22 in a snapshot for each stream, by arithmetic,
+and an append one comparison. The field is optional, so the fixtures stand and only the specimens were written again.
+
+The rest cannot be proven in bounded space. To refuse other rows at any offset, and never a true repeat, a node needs something of every row, and merged rows no longer say which stream and offset they came from.
+
+| option, none of them built | why not |
+| --- | --- |
+| One running hash of the whole stream | It proves nothing about a part |
+| Refuse what lies below the offset at which the token was opened | A job may replay the same input from its start, and is promised that this is a repeat |
+| Refuse a new `sequence` at an old offset | The table route has none, and a repeat may be cut into other batches |
+| Hashes at every power of two, or of the last hundred batches | A writer that resumes from an outdated offset of its own hits a kept one only by luck, and a tablet has up to 100,000 streams |

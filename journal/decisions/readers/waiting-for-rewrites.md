@@ -64,3 +64,17 @@ within ten of the lowest integer are hit. Rounding the width silently would give
 
 **Holding readers until an old release's files are rewritten** was weighed again, and not built. Nearly every table has a `double`, so each large one would be unreadable for hours after the upgrade, by every engine,
 for a fault in two kinds of Spark filter. `RenewalTest` has the case as expected to fail.
+
+## Right answers or errors, weighed a third time
+
+The aim was that only a filter which would go wrong should fail, and every other read work. Nothing was built, since no writer can arrange that. These were judged by reading.
+
+| option | why not |
+| --- | --- |
+| Statistics or partition values that make the bad filter skip the file, or fail | `!=` and `not` consult neither before they open a file, and the fault is in how PyIceberg then treats the file's own schema. Spark's fault is in the old file's footer |
+| Refuse only PyIceberg, by its `User-Agent` | The catalog sees no filter, so all its reads and Polars's would fail for hours, the right ones too. A receipt's metadata file is read without the catalog |
+| Show the earlier schema until the rewrite ends | A filter on the new column would fail, as wanted. But `select *` would silently lack stored values in every engine, and after a widening the new files would be illegal |
+| Leave the old files out until they are rewritten | Rows would be missing, which is worse |
+
+So the choice is between a table that is unreadable for a while and a few wrong filters, which the same readers also give on Iceberg's own tables. An operator can take the first with a long `rewrite-wait`,
+which `RenewalTest.norIfTheWaitIsSetToOutlastIt` now holds. It is not the default, because one `add-column` would stop a large table's checkpoints for hours.

@@ -37,7 +37,7 @@ class RepeatsTest {
 
     /** The stream's last batch has rows 2 to 5. The same numbers are offsets and ids, unless the ids are shifted. */
     @ParameterizedTest
-    @CsvSource({"2, 6", "2, 4", "2, 3", "4, 6", "5, 6", "0, 6", "0, 3"})
+    @CsvSource({"2, 6", "2, 4", "2, 3", "4, 6", "5, 6", "0, 6", "0, 3", "0, 2", "0, 1"})
     void otherRowsAreRefusedAndTheSameAreNotHoweverTheyAreCut(int from, int to) {
         append(0, Http.rows(0, 2)).ok();
         append(2, Http.rows(2, 6)).ok();
@@ -52,7 +52,7 @@ class RepeatsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 2", "3, 5", "1, 2"})
+    @CsvSource({"3, 5", "1, 2"})
     void rowsThatCannotBeComparedAreNotConfirmedAsStored(int from, int to) {
         assertThat(append(0, Http.rows(0, 2)).ok().has("unverified")).isFalse();
         append(2, Http.rows(2, 6)).ok();
@@ -68,7 +68,7 @@ class RepeatsTest {
                         .asBoolean())
                 .isTrue();
         assertThat(append(2, Http.rows(2, 6)).ok().has("unverified")).isFalse();
-        assertThat(call("jsonl", Http.rows(100, 102).getBytes(UTF_8))
+        assertThat(call("jsonl", (Http.rows(0, 1) + Http.rows(101, 102)).getBytes(UTF_8))
                         .path("unverified")
                         .asBoolean())
                 .isTrue();

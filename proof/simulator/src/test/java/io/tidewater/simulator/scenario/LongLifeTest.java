@@ -59,13 +59,28 @@ class LongLifeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A stream keeps only its last batch's digest", withExceptions = MultipleFailuresError.class)
-    void otherRowsInPlaceOfAnEarlierBatchAreRefused() {
+    void aWriterThatStartsOverWithOtherRowsIsRefused() {
         Client.Writer writer = story.open("job");
         story.await(writer.append(5));
         story.await(writer.append(5));
+        story.open("job");
+        story.cleanUp();
+        story.restartOwner();
+        story.rows();
 
-        Reply reply = sendAtTheStart("job", 64);
+        assertThat(sendAtTheStart("job", 64)).extracting("code").isEqualTo(ErrorCode.OFFSET_OVERLAP);
+        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5, true));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A stream keeps no digest of its middle", withExceptions = MultipleFailuresError.class)
+    void otherRowsInPlaceOfAnEarlierBatchAreRefused() {
+        Client.Writer writer = story.open("job");
+        for (int batch = 0; batch < 3; batch++) {
+            story.await(writer.append(5));
+        }
+
+        Reply reply = sendAt(5, "job", 64);
 
         assertSoftly(fault -> fault.assertThat(reply).isInstanceOf(Reply.Failure.class));
     }
@@ -75,6 +90,10 @@ class LongLifeTest {
     }
 
     private Reply sendAtTheStart(String stream, long firstId) {
+        return sendAt(0, stream, firstId);
+    }
+
+    private Reply sendAt(long offset, String stream, long firstId) {
         StreamState job = story.tablet(0).streams().states().stream()
                 .filter(state -> state.name().equals("job"))
                 .findFirst()
@@ -83,7 +102,7 @@ class LongLifeTest {
         String tableId = story.tablet(0).definition().id();
         return story.await(story.ask(
                 story.owner(),
-                new Call.Append(ORDERS, tableId, 0, stream, job.token(), 0, 1, 0, null, RowFormat.NATIVE, rows)));
+                new Call.Append(ORDERS, tableId, 0, stream, job.token(), offset, 1, 0, null, RowFormat.NATIVE, rows)));
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.lake.ToyLake;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -103,6 +104,24 @@ class RenewalTest {
         assertSoftly(fault -> fault.assertThat(misled.getNow(false)).isFalse());
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void norIfTheWaitIsSetToOutlastIt(Reader reader) {
+        try (var patient = new Story(Story.hasty().rewriteWait(Duration.ofDays(1)), 2)) {
+            patient.write(3);
+            patient.checkpoint();
+            patient.await(patient.client.addColumn(ORDERS));
+            var slow = patient.hold(uploading(REWRITTEN_FILE));
+
+            var early = ask(patient, reader).handle((receipt, failure) -> failure == null && isOutdated(receipt));
+            patient.pass(120);
+            slow.lift();
+
+            assertThat(patient.await(early)).isFalse();
+            assertThat(isOutdated(patient.await(ask(patient, reader)))).isFalse();
+        }
+    }
+
     @Test
     void furtherChangesDoNotProlongTheWait() {
         story.hold(uploading(REWRITTEN_FILE));
@@ -148,6 +167,10 @@ class RenewalTest {
     }
 
     private CompletableFuture<Receipt> ask(Reader reader) {
+        return ask(story, reader);
+    }
+
+    private static CompletableFuture<Receipt> ask(Story story, Reader reader) {
         if (reader == Reader.CHECKPOINT_OF_NEW_ROWS) {
             story.write(1);
         }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param writer names the open that got the token
  * @param savedAt where in the stream the cursor was saved
  * @param lastBatch absent if the stream has no rows, or its last were logged before format 3
+ * @param firstRow absent if the stream has no rows, or its first was logged before format 3
  */
 public record StreamEntry(
         String name,
@@ -20,7 +21,8 @@ public record StreamEntry(
         long nextOffset,
         Place savedAt,
         @Nullable String cursor,
-        @Nullable LastBatch lastBatch) {
+        @Nullable LastBatch lastBatch,
+        @Nullable FirstRow firstRow) {
     /**
      * Puts one token's cursors in the order in which they were sent. An empty batch leaves no gap, so later batches
      * can overtake it, and the order of arrival will not do.
@@ -39,7 +41,12 @@ public record StreamEntry(
     @JsonPropertyOrder({"rows", "schema_id", "digest"})
     public record LastBatch(int rows, int schemaId, SavedDigest digest) {}
 
+    /** The row at offset 0, where a writer begins that has forgotten its stream. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"schema_id", "hash"})
+    public record FirstRow(int schemaId, long hash) {}
+
     public StreamEntry heldBy(String newWriter, long newToken, long newEpoch) {
-        return new StreamEntry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor, lastBatch);
+        return new StreamEntry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor, lastBatch, firstRow);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.core.shard.state;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.snapshot.StreamEntry;
+import io.tidewater.core.format.snapshot.StreamEntry.FirstRow;
 import io.tidewater.core.format.snapshot.StreamEntry.LastBatch;
 import io.tidewater.core.format.snapshot.StreamEntry.Place;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class LiveStream {
     private long savedSequence;
     private @Nullable String cursor;
     private int cursorLength;
+    private @Nullable FirstRow firstRow;
     // The last batch that had rows, if it is known. As an object, it would live just long enough to be copied.
     private int lastRows;
     private int lastSchemaId;
@@ -34,6 +36,7 @@ final class LiveStream {
         epoch = saved.epoch();
         nextOffset = saved.nextOffset();
         saveCursor(saved.cursor(), saved.savedAt());
+        firstRow = saved.firstRow();
         LastBatch last = saved.lastBatch();
         if (last != null) {
             saveBatch(last.rows(), last.schemaId(), last.digest());
@@ -45,7 +48,7 @@ final class LiveStream {
         LastBatch lastBatch = lastRows == 0
                 ? null
                 : new LastBatch(lastRows, lastSchemaId, new SavedDigest(hashOfAll, hashOfFirstRow, hashOfLastRow));
-        return new StreamEntry(name, writer, token, epoch, nextOffset, savedAt(), cursor, lastBatch);
+        return new StreamEntry(name, writer, token, epoch, nextOffset, savedAt(), cursor, lastBatch, firstRow);
     }
 
     long token() {
@@ -77,6 +80,9 @@ final class LiveStream {
         }
         if (append.rows() != 0) {
             saveBatch(append.rows(), append.schemaId(), append.digest());
+            if (append.offset() == 0 && append.digest() != null) {
+                firstRow = new FirstRow(append.schemaId(), hashOfFirstRow);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.StreamEntry;
+import io.tidewater.core.format.snapshot.StreamEntry.FirstRow;
 import io.tidewater.core.format.snapshot.StreamEntry.LastBatch;
 import io.tidewater.core.format.snapshot.StreamEntry.Place;
 import java.util.List;
@@ -120,7 +121,7 @@ public final class Streams {
                 .orElseThrow();
         entries().forEach(this::stop);
         stop(Objects.requireNonNullElse(
-                copyOf(standIn), new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null, null)));
+                copyOf(standIn), new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null, null, null)));
     }
 
     private void stop(StreamEntry entry) {
@@ -204,7 +205,8 @@ public final class Streams {
                 nextOffset,
                 new Place(nextOffset, 0),
                 old == null ? null : old.cursor(),
-                old == null ? null : old.lastBatch());
+                old == null ? null : old.lastBatch(),
+                old == null ? null : old.firstRow());
         put(entry);
         return new Outcome.Opened(stateOf(entry));
     }
@@ -226,6 +228,7 @@ public final class Streams {
                 stream.nextOffset(),
                 new Place(stream.nextOffset(), 0),
                 stream.cursor(),
+                null,
                 null));
     }
 
@@ -307,13 +310,24 @@ public final class Streams {
 
     /** A repeat may be cut or joined differently, so only hashes that cover the very same offsets are compared. */
     private static boolean contradicts(LogRecord.Append append, StreamEntry entry, FormerSchemas schemas) {
+        FirstRow first = entry.firstRow();
         LastBatch last = entry.lastBatch();
+        return (first != null && contradicts(append, Map.of(new Range(0, 1), first.hash()), first.schemaId(), schemas))
+                || (last != null
+                        && contradicts(
+                                append,
+                                hashesOf(last.digest(), entry.nextOffset() - last.rows(), last.rows()),
+                                last.schemaId(),
+                                schemas));
+    }
+
+    private static boolean contradicts(
+            LogRecord.Append append, Map<Range, Long> stored, int schemaId, FormerSchemas schemas) {
         SavedDigest sent = append.digest();
-        if (last == null || sent == null || schemas.differByADrop(last.schemaId(), append.schemaId())) {
+        if (sent == null || schemas.differByADrop(schemaId, append.schemaId())) {
             return false;
         }
-        boolean sameSchema = last.schemaId() == append.schemaId();
-        Map<Range, Long> stored = hashesOf(last.digest(), entry.nextOffset() - last.rows(), last.rows());
+        boolean sameSchema = schemaId == append.schemaId();
         return hashesOf(sent, append.offset(), append.rows()).entrySet().stream()
                 .anyMatch(hash -> BatchDigest.differ(
                         hash.getValue(), stored.getOrDefault(hash.getKey(), hash.getValue()), sameSchema));
