@@ -2,6 +2,7 @@ package io.tidewater.server.threads;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.time.ThreadScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -21,13 +22,16 @@ import org.slf4j.LoggerFactory;
 public final class NodeThreads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeThreads.class);
 
+    /** A busy node then builds about ten versions in a row, while their data files are on their way to the store. */
+    private static final Duration BETWEEN_COMMITS = Duration.ofMillis(12);
+
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
 
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
     private final Executor background = warmFirst("background", Math.max(48, 4 * cores));
     private final Executor chores = pool("chore", cores, Priority.BELOW_PASSES);
-    private final Executor commits = pool("commit", cores, Priority.NORMAL);
+    private final Executor commits = new Rounds(pool("commit", cores, Priority.NORMAL), BETWEEN_COMMITS);
     private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
     private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
