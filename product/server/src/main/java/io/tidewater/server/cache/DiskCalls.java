@@ -1,5 +1,8 @@
 package io.tidewater.server.cache;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.tidewater.api.time.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +23,14 @@ import org.slf4j.LoggerFactory;
 final class DiskCalls {
     private static final Logger LOG = LoggerFactory.getLogger(DiskCalls.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
     private static final int THREADS = 32;
+
+    private record Begun<T>(T otherwise, CompletableFuture<T> answer, long latestNanos) {
+        void giveUp() {
+            answer.complete(otherwise);
+        }
+    }
 
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
             THREADS,
@@ -30,6 +40,8 @@ final class DiskCalls {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("cache-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    private final Map<CompletableFuture<?>, Begun<?>> unanswered = new ConcurrentHashMap<>();
+    private final AtomicBoolean isWatching = new AtomicBoolean();
     private final AtomicInteger overdue = new AtomicInteger();
 
     DiskCalls() {
@@ -50,13 +62,36 @@ final class DiskCalls {
             return Futures.completed(otherwise);
         }
         CompletableFuture<T> made = Futures.supplyAsync(call, threads);
-        return made.copy().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS).exceptionally(failure -> {
-            if (failure instanceof TimeoutException) {
-                leave(made);
-            } else {
+        var begun = new Begun<>(otherwise, Futures.<T>pending(), System.nanoTime() + PATIENCE.toNanos());
+        unanswered.put(made, begun);
+        watch();
+        made.whenComplete((result, failure) -> {
+            unanswered.remove(made);
+            if (failure != null) {
                 LOG.warn("A call to the cache's disk failed", failure.getCause());
             }
-            return otherwise;
+            begun.answer.complete(failure == null ? result : otherwise);
+        });
+        return begun.answer;
+    }
+
+    /** One timer serves all calls. A timer for each would wake its thread twice a call, which takes longer than most reads. */
+    private void watch() {
+        if (!isWatching.getAndSet(true)) {
+            CompletableFuture.delayedExecutor(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::leaveOverdue);
+        }
+    }
+
+    private void leaveOverdue() {
+        isWatching.set(false);
+        unanswered.forEach((made, begun) -> {
+            if (System.nanoTime() - begun.latestNanos < 0) {
+                watch();
+            } else if (unanswered.remove(made, begun)) {
+                leave(made);
+                begun.giveUp();
+            }
         });
     }
 
