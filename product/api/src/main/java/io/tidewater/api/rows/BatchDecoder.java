@@ -58,29 +58,25 @@ final class BatchDecoder {
 
     private static void readFixed(BatchInput in, ColumnBuilder out, int slots, int nulls) {
         long width = out.layout().slotBytes();
-        int step = nulls == NO_NULLS ? slots : 1;
-        for (int i = 0; i < slots; i += step) {
-            if (in.isNull(nulls, i)) {
-                out.appendNull();
-            } else {
-                out.appendEncoded(in.bytes, in.take(step * width), step);
-            }
+        if (nulls == NO_NULLS) {
+            out.appendEncoded(in.bytes, in.take(slots * width), slots);
+        } else {
+            out.appendSpread(in.bytes, nulls, in.take((slots - in.countNulls(nulls, slots)) * width), slots);
         }
     }
 
     private static long readLengths(BatchInput in, ColumnBuilder out, int slots, int nulls) {
         boolean wide = Layout.isWide(out.field().type());
-        long total = 0;
+        int first = out.size();
+        int[] offsets = out.appendUnfilled(in.bytes, nulls, slots);
+        long end = offsets[first];
         for (int i = 0; i < slots; i++) {
-            if (in.isNull(nulls, i)) {
-                out.appendNull();
-            } else {
-                int length = wide ? Layout.WIDE_BYTES : in.readVarint();
-                out.appendLength(length);
-                total += length;
+            if (!in.isNull(nulls, i)) {
+                end += wide ? Layout.WIDE_BYTES : in.readVarint();
             }
+            offsets[first + i + 1] = (int) end;
         }
-        return total;
+        return end - offsets[first];
     }
 
     private static void readChildren(BatchInput in, ColumnBuilder out, int slots, boolean parentHasNulls) {

@@ -96,6 +96,15 @@ final class BatchInput {
         return bitmap != NO_NULLS && ((bytes[bitmap + (slot >>> 3)] >> (slot & 7)) & 1) != 0;
     }
 
+    int countNulls(int bitmap, int slots) {
+        int count = 0;
+        for (int slot = 0; slot < slots; slot += Byte.SIZE) {
+            int used = (1 << Math.min(Byte.SIZE, slots - slot)) - 1;
+            count += Integer.bitCount(bytes[bitmap + (slot >>> 3)] & used);
+        }
+        return count;
+    }
+
     void expectEnd() {
         if (position != end) {
             throw malformed((end - position) + " bytes are left over");

@@ -223,6 +223,46 @@ public final class ColumnBuilder {
         size += count;
     }
 
+    /** Appends fixed-width slots. Those that the bitmap does not mark as null take the little-endian values in turn. */
+    void appendSpread(byte[] source, int bitmap, int offset, int count) {
+        reserve(count);
+        boolean[] isNull = markNulls(source, bitmap, count);
+        int width = layout.slotBytes();
+        for (int slot = size, at = offset; slot < size + count; slot++) {
+            // Nulls fall as good as at random, so no branch depends on them. One reads the bytes before the next value's.
+            int ifNull = isNull[slot] ? -1 : 0;
+            at += width & ~ifNull;
+            if (at < width) {
+                Arrays.fill(data, slot * width, (slot + 1) * width, (byte) 0);
+            } else if (width == Long.BYTES) {
+                LittleEndian.putLong(data, slot * width, LittleEndian.getLong(source, at - width) & ~ifNull);
+            } else if (width == Integer.BYTES) {
+                LittleEndian.putInt(data, slot * width, LittleEndian.getInt(source, at - width) & ~ifNull);
+            } else {
+                data[slot] = (byte) (source[at - 1] & ~ifNull);
+            }
+        }
+        size += count;
+    }
+
+    /** Appends slots that have offsets, and gives all the offsets, in which the caller sets their ends. */
+    int[] appendUnfilled(byte[] source, int bitmap, int count) {
+        reserve(count);
+        if (bitmap != BatchInput.NO_NULLS) {
+            markNulls(source, bitmap, count);
+        }
+        size += count;
+        return offsets;
+    }
+
+    private boolean[] markNulls(byte[] source, int bitmap, int count) {
+        boolean[] isNull = nullsUpTo((long) size + count);
+        for (int i = 0; i < count; i++) {
+            isNull[size + i] = ((source[bitmap + (i >>> 3)] >> (i & 7)) & 1) != 0;
+        }
+        return isNull;
+    }
+
     /** Appends strings or binaries that lie end to end. Value i is from {@code ends[i]} up to {@code ends[i + 1]}. */
     public void appendAdjoining(byte[] source, int base, int[] ends) {
         expect(Layout.BYTES);
@@ -234,7 +274,7 @@ public final class ColumnBuilder {
     }
 
     /** Appends a slot that spans this many bytes or child slots. */
-    void appendLength(int length) {
+    private void appendLength(int length) {
         reserve(1);
         offsets[size + 1] = offsets[size] + length;
         size++;
@@ -260,10 +300,14 @@ public final class ColumnBuilder {
     }
 
     private void markNull() {
-        if (nulls == null || nulls.length <= size) {
-            nulls = nulls == null ? new boolean[grown(0, size + 1L)] : Arrays.copyOf(nulls, grown(size, size + 1L));
+        nullsUpTo(size + 1L)[size] = true;
+    }
+
+    private boolean[] nullsUpTo(long slots) {
+        if (nulls == null || nulls.length < slots) {
+            nulls = nulls == null ? new boolean[grown(0, slots)] : Arrays.copyOf(nulls, grown(size, slots));
         }
-        nulls[size] = true;
+        return nulls;
     }
 
     Layout layout() {
