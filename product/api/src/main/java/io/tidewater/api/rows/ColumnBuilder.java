@@ -229,7 +229,8 @@ public final class ColumnBuilder {
         boolean[] isNull = markNulls(source, bitmap, count);
         int width = layout.slotBytes();
         for (int slot = size, at = offset; slot < size + count; slot++) {
-            // Nulls fall as good as at random, so no branch depends on them. One reads the bytes before the next value's.
+            // Nulls fall as good as at random, so no branch depends on them. One reads the bytes before the next
+            // value's.
             int ifNull = isNull[slot] ? -1 : 0;
             at += width & ~ifNull;
             if (at < width) {

@@ -19,9 +19,13 @@ public final class StoredNames {
     }
 
     private static boolean haveDots(List<Field> fields) {
-        return fields.stream()
-                .anyMatch(field -> field.name().contains(".")
-                        || (field.type() instanceof Type.Struct struct && haveDots(struct.fields())));
+        for (Field field : fields) {
+            if (field.name().indexOf('.') >= 0
+                    || (field.type() instanceof Type.Struct struct && haveDots(struct.fields()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<Field> escaped(List<Field> siblings) {

@@ -3,6 +3,7 @@ package io.tidewater.lake.merge;
 import io.tidewater.api.rows.BatchSlots;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
@@ -97,12 +98,17 @@ public final class PartitionedBlocks implements BlockCodec {
 
     /** The schema of blocks and files, which differs from the table's only inside nested columns and in its {@link StoredNames}. */
     static Schema writtenSchema(Schema schema) {
-        boolean nested = schema.fields().stream().anyMatch(field -> field.type().isNested());
-        return StoredNames.of(nested ? RequiredFields.relaxed(schema) : schema);
+        for (Field field : schema.fields()) {
+            if (field.type().isNested()) {
+                return StoredNames.of(RequiredFields.relaxed(schema));
+            }
+        }
+        return StoredNames.of(schema);
     }
 
     static RowBatch asWritten(RowBatch rows) {
-        return new RowBatch(writtenSchema(rows.schema()), rows.rowCount(), rows.columns());
+        Schema written = writtenSchema(rows.schema());
+        return written.equals(rows.schema()) ? rows : new RowBatch(written, rows.rowCount(), rows.columns());
     }
 
     static List<ByteBuffer> blocksOf(Partitioner.Part part, Effort effort) {

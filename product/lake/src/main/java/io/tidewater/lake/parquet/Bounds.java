@@ -21,7 +21,11 @@ abstract sealed class Bounds {
     abstract byte @Nullable [] upper();
 
     /** Takes in values in the plain encoding. */
-    abstract void add(ByteSink values);
+    abstract void add(byte[] bytes, int from, int to);
+
+    void add(ByteSink values) {
+        add(values.array(), 0, values.size());
+    }
 
     /** Takes in all that other bounds of the same column have seen. */
     abstract void add(Bounds other);
@@ -44,12 +48,12 @@ abstract sealed class Bounds {
         };
     }
 
-    private static long integer(byte[] bytes, int at, int width) {
-        return switch (width) {
-            case Long.BYTES -> LittleEndian.getLong(bytes, at);
-            case Integer.BYTES -> LittleEndian.getInt(bytes, at);
-            default -> bytes[at];
-        };
+    /** Each width has its own sum, so that the compiler can give it its own loop. */
+    private static long integer(byte[] bytes, int from, int index, int width) {
+        if (width == Long.BYTES) {
+            return LittleEndian.getLong(bytes, from + Long.BYTES * index);
+        }
+        return width == Integer.BYTES ? LittleEndian.getInt(bytes, from + Integer.BYTES * index) : bytes[from + index];
     }
 
     private static byte[] plain(long bits, int width) {
@@ -68,13 +72,16 @@ abstract sealed class Bounds {
         }
 
         @Override
-        void add(ByteSink values) {
-            byte[] bytes = values.array();
-            for (int at = 0, end = values.size(); at < end; at += width) {
-                long value = integer(bytes, at, width);
-                min = Math.min(min, value);
-                max = Math.max(max, value);
+        void add(byte[] bytes, int from, int to) {
+            long least = min;
+            long greatest = max;
+            for (int i = 0, count = (to - from) / width; i < count; i++) {
+                long value = integer(bytes, from, i, width);
+                least = Math.min(least, value);
+                greatest = Math.max(greatest, value);
             }
+            min = least;
+            max = greatest;
         }
 
         @Override
@@ -114,14 +121,15 @@ abstract sealed class Bounds {
         }
 
         @Override
-        void add(ByteSink values) {
-            byte[] bytes = values.array();
-            for (int at = 0, end = values.size(); at < end; at += width) {
-                long bits = integer(bytes, at, width);
+        void add(byte[] bytes, int from, int to) {
+            for (int i = 0, count = (to - from) / width; i < count; i++) {
+                long bits = integer(bytes, from, i, width);
                 double value = width == Float.BYTES ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits);
-                nans += Double.isNaN(value) ? 1 : 0;
-                min = value < min ? value : min;
-                max = value > max ? value : max;
+                if (!(value >= min && value <= max)) {
+                    nans += Double.isNaN(value) ? 1 : 0;
+                    min = value < min ? value : min;
+                    max = value > max ? value : max;
+                }
             }
         }
 
@@ -179,6 +187,8 @@ abstract sealed class Bounds {
         private final int width;
         private byte @Nullable [] min;
         private byte @Nullable [] max;
+        private long minHead = Long.MAX_VALUE;
+        private long maxHead = Long.MIN_VALUE;
 
         Bytes(Type.Kind kind, int width) {
             this.kind = kind;
@@ -186,46 +196,56 @@ abstract sealed class Bounds {
         }
 
         @Override
-        void add(ByteSink values) {
+        void add(byte[] bytes, int from, int to) {
             if (kind == Type.Kind.UUID) {
                 // Iceberg's Java reader orders UUIDs as signed numbers and the others as bytes: no bound suits both.
                 return;
             }
-            byte[] bytes = values.array();
-            for (int at = 0, end = values.size(); at < end; ) {
+            for (int at = from; at < to; ) {
                 int length = width;
                 if (width == Leaf.VARIABLE) {
                     length = LittleEndian.getInt(bytes, at);
                     at += Integer.BYTES;
                 }
-                add(bytes, at, at + Math.min(length, KEPT_BYTES));
+                long head = headOf(bytes, at, length);
+                if (head <= minHead || head >= maxHead) {
+                    addValue(bytes, at, at + Math.min(length, KEPT_BYTES), head);
+                }
                 at += length;
             }
         }
 
-        private void add(byte[] bytes, int from, int to) {
-            if (min == null || compare(bytes, from, to, min) < 0) {
+        /** A number for a value's first eight bytes. Values whose numbers differ are in the order of those. */
+        private long headOf(byte[] bytes, int at, int length) {
+            long word = at <= bytes.length - Long.BYTES
+                    ? LittleEndian.getLong(bytes, at)
+                    : LittleEndian.getLong(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0);
+            int halfOfBits = Math.min(length, Long.BYTES) * Byte.SIZE / 2;
+            // In two steps, since Java takes a shift by 64 for none.
+            long head = Long.reverseBytes(word) & ~(-1L >>> halfOfBits >>> halfOfBits);
+            return kind == Type.Kind.DECIMAL ? head : head ^ Long.MIN_VALUE;
+        }
+
+        private void addValue(byte[] bytes, int from, int to, long head) {
+            if (min == null || head < minHead || (head == minHead && compare(bytes, from, to, min) < 0)) {
                 min = Arrays.copyOfRange(bytes, from, to);
+                minHead = head;
             }
-            if (max == null || compare(bytes, from, to, max) > 0) {
+            if (max == null || head > maxHead || (head == maxHead && compare(bytes, from, to, max) > 0)) {
                 max = Arrays.copyOfRange(bytes, from, to);
+                maxHead = head;
             }
         }
 
-        private int compare(byte[] bytes, int from, int to, byte[] bound) {
-            if (from < to && bound.length > 0 && bytes[from] != bound[0]) {
-                return kind == Type.Kind.DECIMAL
-                        ? Byte.compare(bytes[from], bound[0])
-                        : Byte.compareUnsigned(bytes[from], bound[0]);
-            }
+        private static int compare(byte[] bytes, int from, int to, byte[] bound) {
             return Arrays.compareUnsigned(bytes, from, to, bound, 0, bound.length);
         }
 
         @Override
         void add(Bounds other) {
             if (other instanceof Bytes that && that.min != null && that.max != null) {
-                add(that.min, 0, that.min.length);
-                add(that.max, 0, that.max.length);
+                addValue(that.min, 0, that.min.length, that.minHead);
+                addValue(that.max, 0, that.max.length, that.maxHead);
             }
         }
 

@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /** A growing array of bytes that is written in place. Numbers are little-endian, as Parquet stores them. */
 final class ByteSink extends OutputStream {
+    private static final int SHORT_BYTES = 2 * Long.BYTES;
+
     private byte[] bytes;
     private int size;
 
@@ -54,6 +56,29 @@ final class ByteSink extends OutputStream {
     void write(ByteBuffer source) {
         int at = extend(source.remaining());
         source.get(source.position(), bytes, at, source.remaining());
+    }
+
+    /** Copies a value, and may spoil the bytes after it in the target. Two words cost a short one far less than a call. */
+    static void copy(byte[] source, int from, byte[] target, int to, int length) {
+        if (length <= SHORT_BYTES && from <= source.length - SHORT_BYTES && to <= target.length - SHORT_BYTES) {
+            LittleEndian.putLong(target, to, LittleEndian.getLong(source, from));
+            LittleEndian.putLong(target, to + Long.BYTES, LittleEndian.getLong(source, from + Long.BYTES));
+        } else {
+            System.arraycopy(source, from, target, to, length);
+        }
+    }
+
+    /** The source's values at these indexes. Value i is from {@code starts[i]} up to {@code starts[i + 1]}. */
+    void gather(byte[] source, int[] starts, int[] indexes, int count) {
+        for (int i = 0; i < count; ) {
+            int first = indexes[i];
+            int end = first;
+            for (; i < count && indexes[i] == end; i++) {
+                end++;
+            }
+            int at = extend(starts[end] - starts[first]);
+            copy(source, starts[first], bytes, at, size - at);
+        }
     }
 
     /** The other's bytes, behind their count. */

@@ -24,11 +24,18 @@ final class ChunkWriter {
     /** A page keeps its indexes if they and its new entries take at most this share of its plain size. */
     private static final double DICTIONARY_SHARE = 0.85;
 
+    /** Hashing a value takes about as long as uploading so many bytes, which a dictionary must save while cores are scarce. */
+    private static final int LEAST_SAVED_BYTES = 3;
+
+    /** A segment's pages, which stay in their block until the chunk is written, and how many bytes of other pages precede them. */
+    private record Finished(int after, ByteBuffer pages) {}
+
     private final Leaf leaf;
     private final Workspace work;
     private final OpenPage page;
     private final Dictionary dictionary;
     private final Bounds bounds;
+    private final List<Finished> finished = new ArrayList<>();
 
     /** Whether the open page holds indexes. Some readers cannot go back to the dictionary after a plain page. */
     private boolean indexing;
@@ -62,16 +69,15 @@ final class ChunkWriter {
         bounds.addNans(Varint.read(block));
         int pages = Varint.read(block);
         uncompressedBytes += Varint.read(block);
-        work.body.truncate(0);
-        work.body.write(PageBlocks.sized(block));
-        bounds.add(work.body);
+        ByteBuffer extremes = PageBlocks.sized(block);
+        bounds.add(extremes.array(), extremes.arrayOffset(), extremes.arrayOffset() + extremes.remaining());
         if (pages == 0) {
             addLoose(PageBlocks.sized(block), ownSlots, ownSlots - ownNulls);
         } else {
             closePage();
             indexing = false;
             plainPages += pages;
-            work.pages.write(PageBlocks.sized(block));
+            finished.add(new Finished(work.pages.size(), PageBlocks.sized(block)));
         }
     }
 
@@ -110,9 +116,17 @@ final class ChunkWriter {
         }
         page.slots += ownSlots;
         page.present += present;
-        if (Dictionary.isHopeless(dictionary.size() - entriesInClosedPages, page.present)) {
+        if (indexing
+                && (Dictionary.isHopeless(dictionary.size() - entriesInClosedPages, page.present) || isTooSlow())) {
             stopIndexing();
         }
+    }
+
+    private boolean isTooSlow() {
+        return work.copies()
+                && page.present >= Dictionary.MIN_SAMPLE
+                && plainBytesIndexed - dictionary.bytesFrom(entriesInClosedPages)
+                        < (long) LEAST_SAVED_BYTES * page.present;
     }
 
     /** Turns the open page's indexes into values, and forgets the entries that only it used. */
@@ -156,7 +170,15 @@ final class ChunkWriter {
         // The dictionary is known last and stored first.
         int dictionaryBytes = work.pages.size() - dataBytes;
         out.write(work.pages.array(), dataBytes, dictionaryBytes);
-        out.write(work.pages.array(), 0, dataBytes);
+        long storedBytes = work.pages.size();
+        int written = 0;
+        for (Finished each : finished) {
+            out.write(work.pages.array(), written, each.after - written);
+            out.write(each.pages.array(), each.pages.arrayOffset(), each.pages.remaining());
+            storedBytes += each.pages.remaining();
+            written = each.after;
+        }
+        out.write(work.pages.array(), written, dataBytes - written);
 
         var encodings = new ArrayList<>(List.of(Encoding.RLE, Encoding.PLAIN));
         var chunk = new ColumnMetaData(
@@ -166,7 +188,7 @@ final class ChunkWriter {
                 CompressionCodec.ZSTD,
                 slots,
                 uncompressedBytes,
-                work.pages.size(),
+                storedBytes,
                 offset + dictionaryBytes);
         if (dictionaryEncodedPages > 0) {
             encodings.add(Encoding.RLE_DICTIONARY);

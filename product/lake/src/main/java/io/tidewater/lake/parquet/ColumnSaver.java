@@ -88,7 +88,9 @@ final class ColumnSaver {
 
     private boolean index() {
         work.dictionary.clear();
-        return work.dictionary.lookUpIfRepeating(page.values, page.present, leaf.width(), page.indexes(page.present))
-                && work.dictionary.size() < page.present * DISTINCT_SHARE;
+        int count = page.present;
+        return count > 0
+                && work.dictionary.lookUpIfRepeating(
+                        page.values.array(), 0, count, leaf.width(), page.indexes(count), count * DISTINCT_SHARE);
     }
 }

@@ -69,12 +69,15 @@ final class LooseValues {
 
     /**
      * Adds the values to the open page as indexes into the chunk's dictionary, and gives the bytes that they would take
-     * if plain. Gives -1 if the dictionary has no room.
+     * if plain. Gives -1 if the dictionary has no room, or would not pay.
      */
     long addIndexed(Workspace work) {
         OpenPage page = work.page;
         int[] entries = work.integers(count);
-        if (!work.dictionary.lookUp(values, start, count, width, entries)) {
+        boolean isFirstSample = count == present && work.dictionary.size() == 0;
+        if (!(isFirstSample
+                ? work.dictionary.lookUpIfRepeating(values, start, count, width, entries, Integer.MAX_VALUE)
+                : work.dictionary.lookUp(values, start, count, width, entries))) {
             return -1;
         }
         int[] indexes = page.indexes(page.present + present);
@@ -104,10 +107,7 @@ final class LooseValues {
         for (int i = 0; i < count; i++) {
             starts[i + 1] = starts[i] + Leaf.lengthAt(values, starts[i], width);
         }
-        int[] own = readIndexes(work);
-        for (int i = 0; i < present; i++) {
-            out.write(values, starts[own[i]], starts[own[i] + 1] - starts[own[i]]);
-        }
+        out.gather(values, starts, readIndexes(work), present);
     }
 
     private int[] readIndexes(Workspace work) {

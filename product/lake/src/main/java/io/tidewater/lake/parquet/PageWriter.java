@@ -2,15 +2,12 @@ package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.parquet.BitUnpacker;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.Util;
 
 /**
  * Adds checksummed version 1 pages, which every reader knows, to a workspace's finished pages. Each method that adds one
@@ -22,6 +19,9 @@ final class PageWriter {
     /** The open page, from its plain values. */
     static int writePlain(Leaf leaf, Workspace work) {
         OpenPage page = work.page;
+        if (leaf.maxDefinition() == 0 && !leaf.isBoolean()) {
+            return writeData(Encoding.PLAIN, page.values, work);
+        }
         work.body.truncate(0);
         writeLevels(leaf, work, work.body);
         if (leaf.isBoolean()) {
@@ -29,7 +29,7 @@ final class PageWriter {
         } else {
             work.body.write(page.values.array(), 0, page.values.size());
         }
-        return writeData(Encoding.PLAIN, work);
+        return writeData(Encoding.PLAIN, work.body, work);
     }
 
     /** The open page, from its indexes into the dictionary. */
@@ -39,7 +39,7 @@ final class PageWriter {
         int bits = Math.max(1, BitUnpacker.bitsFor(work.dictionary.size() - 1));
         work.body.write(bits);
         BitPacker.writeHybrid(work.page.indexes(0), work.page.present, bits, work.body);
-        return writeData(Encoding.RLE_DICTIONARY, work);
+        return writeData(Encoding.RLE_DICTIONARY, work.body, work);
     }
 
     static int writeDictionary(Workspace work) {
@@ -73,9 +73,9 @@ final class PageWriter {
         return bytes.widen(0, bytes.size(), work.integers(bytes.size()));
     }
 
-    private static int writeData(Encoding encoding, Workspace work) {
+    private static int writeData(Encoding encoding, ByteSink body, Workspace work) {
         var header = new DataPageHeader(work.page.slots, encoding, Encoding.RLE, Encoding.RLE);
-        return write(new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(header), work.body, work);
+        return write(new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(header), body, work);
     }
 
     private static int write(PageHeader header, ByteSink body, Workspace work) {
@@ -86,11 +86,7 @@ final class PageWriter {
                 .setCompressed_page_size(compressed.size())
                 .setCrc((int) crc.getValue());
         int start = work.pages.size();
-        try {
-            Util.writePageHeader(header, work.pages);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        work.headers.write(header);
         int headerBytes = work.pages.size() - start;
         work.pages.write(compressed.array(), 0, compressed.size());
         return headerBytes + body.size();

@@ -35,6 +35,9 @@ public final class ParquetWriter {
      */
     private static final long FOOTER_BYTES = 16 << 20;
 
+    /** A file of fewer rows would never be worth the request that writes it again. */
+    private static final long LEAST_RAW_GROUP_BYTES = 4 << 10;
+
     /** Iceberg's default. It keeps the manifests of very wide tables small. */
     private static final int SUMMARIZED_COLUMNS = 100;
 
@@ -207,7 +210,7 @@ public final class ParquetWriter {
         var bounds = new ArrayList<Bounds>();
         long uncompressedBytes = 0;
         var chunks = new ArrayList<ColumnChunk>(written.leaves().size());
-        try (var work = Workspace.borrow(effort)) {
+        try (var work = Workspace.borrow(bytesInBlocks < LEAST_RAW_GROUP_BYTES ? Effort.COMPRESS : effort)) {
             for (Leaf leaf : written.leaves()) {
                 var writer = new ChunkWriter(leaf, work);
                 if (blanks == null || !blanks.writeTo(writer, leaf, (int) rowsInBlocks)) {
@@ -242,7 +245,7 @@ public final class ParquetWriter {
     }
 
     /** Notes a row group whose bytes have just been written. */
-    private void add(RowGroup group, List<Bounds> bounds) throws IOException {
+    private void add(RowGroup group, List<Bounds> bounds) {
         for (int leaf = 0; leaf < bounds.size(); leaf++) {
             ColumnMetaData chunk = group.columns.get(leaf).meta_data;
             fileBounds.get(leaf).add(bounds.get(leaf));

@@ -113,6 +113,10 @@ final class Shredder {
     /** Whatever lies under a null is null or empty too, so the page's values are simply the leaf's that are present. */
     private void addValues(Column column, int from, int to) {
         boolean[] nulls = column.nulls();
+        if (nulls != null && width == Long.BYTES) {
+            addAllButNulls(column, nulls, from, to);
+            return;
+        }
         for (int start = from; start < to; ) {
             int end = nulls == null ? to : start;
             while (nulls != null && end < to && !nulls[end]) {
@@ -123,6 +127,20 @@ final class Shredder {
             }
             start = end + 1;
         }
+    }
+
+    /** Copies every slot and then closes the gaps, since a branch on each null would be mispredicted. */
+    private void addAllButNulls(Column column, boolean[] nulls, int from, int to) {
+        int start = page.values.extend((to - from) * Long.BYTES);
+        byte[] out = page.values.array();
+        LittleEndian.put(column, from, to - from, out, start);
+        int end = start;
+        for (int i = 0; i < to - from; i++) {
+            LittleEndian.putLong(out, end, LittleEndian.getLong(out, start + Long.BYTES * i));
+            end += nulls[from + i] ? 0 : Long.BYTES;
+        }
+        page.values.truncate(end);
+        page.present += (end - start) / Long.BYTES;
     }
 
     private void addPresent(Column column, int from, int to) {
@@ -147,7 +165,7 @@ final class Shredder {
             for (int i = from; i < to; i++) {
                 int length = offsets[i + 1] - offsets[i];
                 LittleEndian.putInt(out, at, length);
-                System.arraycopy(data, offsets[i], out, at + Integer.BYTES, length);
+                ByteSink.copy(data, offsets[i], out, at + Integer.BYTES, length);
                 at += Integer.BYTES + length;
             }
         } else if (size == (to - from) * width) {

@@ -12,8 +12,17 @@ import java.util.concurrent.TimeUnit;
 final class Workspace implements AutoCloseable {
     private static final int ZSTD_LEVEL = 1;
 
-    /** A file of smaller pages would never be worth the request that writes it again. */
-    private static final int LEAST_RAW_BYTES = 1 << 10;
+    /** Zstandard is quick to give up on a smaller page, and a wide file of them is not worth writing again. */
+    private static final int LEAST_RAW_BYTES = 64;
+
+    /**
+     * Up to this size that level searches harder than above it, with a table four times as large. A pack's pages are mostly so
+     * small, and they get the larger ones' parameters: a sixth less time, for 1 to 3% more bytes until they are compacted.
+     */
+    private static final int SMALL_PAGE_BYTES = 16 << 10;
+
+    private static final int SMALL_PAGE_HASH_BITS = 13;
+    private static final int SMALL_PAGE_MATCH_BYTES = 6;
 
     private static final int MAX_IDLE_BYTES = 8 << 20;
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -27,12 +36,16 @@ final class Workspace implements AutoCloseable {
     /** The chunk's finished pages. */
     final ByteSink pages = new ByteSink(16 << 10);
 
+    /** Writes to those pages. */
+    final Thrift headers = new Thrift(pages);
+
     /** A block or a file in the making. */
     final ByteSink block = new ByteSink(16 << 10);
 
     private final ByteSink compressed = new ByteSink(16 << 10);
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private Effort effort = Effort.COMPRESS;
+    private boolean isSetForSmall;
     private long rawBytes;
     private int[] integers = new int[0];
     private int[] otherIntegers = new int[0];
@@ -73,13 +86,23 @@ final class Workspace implements AutoCloseable {
         return otherIntegers;
     }
 
+    boolean copies() {
+        return effort == Effort.COPY;
+    }
+
     /** The bytes as a Zstandard frame, until the next call. */
     ByteSink compress(ByteSink source) {
         compressed.truncate(0);
-        if (effort == Effort.COPY && source.size() >= LEAST_RAW_BYTES) {
+        if (copies() && source.size() >= LEAST_RAW_BYTES) {
             rawBytes += source.size();
             RawFrames.write(source, compressed);
             return compressed;
+        }
+        if (isSetForSmall != (source.size() <= SMALL_PAGE_BYTES)) {
+            isSetForSmall = !isSetForSmall;
+            // Zero leaves it to the level.
+            zstd.setHashLog(isSetForSmall ? SMALL_PAGE_HASH_BITS : 0)
+                    .setMinMatch(isSetForSmall ? SMALL_PAGE_MATCH_BYTES : 0);
         }
         int bound = Math.toIntExact(Zstd.compressBound(source.size()));
         compressed.extend(bound);

@@ -30,6 +30,8 @@ import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.UUIDType;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TProtocol;
 
 /** A schema in Parquet's terms, mapped as Iceberg's specification says. It is shared, and must not be changed. */
 final class WrittenSchema {
@@ -46,9 +48,27 @@ final class WrittenSchema {
     private final List<SchemaElement> elements = new ArrayList<>();
     private final List<Leaf> leaves = new ArrayList<>();
 
+    /** Half of a small file's footer is its schema, which is so encoded only once. */
+    private static final class EncodedElement extends SchemaElement {
+        private static final long serialVersionUID = 1;
+
+        private final byte[] encoded;
+
+        EncodedElement(SchemaElement element) {
+            super(element);
+            encoded = Thrift.encode(element, 64);
+        }
+
+        @Override
+        public void write(TProtocol out) throws TException {
+            out.getTransport().write(encoded);
+        }
+    }
+
     private WrittenSchema(Schema schema) {
         elements.add(new SchemaElement("table").setNum_children(schema.size()));
         addFields(schema.fields(), List.of(), List.of(), List.of(), 0, 0);
+        elements.replaceAll(EncodedElement::new);
     }
 
     static WrittenSchema of(Schema schema) {
