@@ -34,6 +34,11 @@ public record Timeline(long sequence, long branch, List<Span> ended) {
         ended = List.copyOf(ended);
     }
 
+    /** For a new table, whose id may be that of one which an accepted loss has given up. */
+    public static Timeline firstIn(long incarnation) {
+        return new Timeline(0, incarnation, List.of());
+    }
+
     /** After a commit with this sequence number has added rows. */
     public Timeline at(long added) {
         return new Timeline(added, branch, ended);

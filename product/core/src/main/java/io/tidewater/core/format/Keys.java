@@ -121,6 +121,14 @@ public final class Keys {
         return MIRRORS + bucket + MARKS + ShardId.rootOf(shard) + "/";
     }
 
+    /**
+     * An empty object, by which {@code accept-loss} tells the owners of a first shard and all its descendants that this
+     * incarnation is over. Each bucket has its own, since a log's writer depends on no other.
+     */
+    public static String ended(int bucket, ShardId shard, long incarnation) {
+        return MIRRORS + bucket + "/ended/" + shard.rootName() + "/" + incarnation;
+    }
+
     /** One shard's marks, in either kind of folder. */
     public static String marksOf(String folder, String shard) {
         return folder + shard + "/";

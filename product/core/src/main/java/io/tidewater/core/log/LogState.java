@@ -22,6 +22,9 @@ public interface LogState {
 
     long epoch();
 
+    /** See {@link Snapshot}. No record changes it. */
+    long incarnation();
+
     /** A wall time no later than the last instant at which this state was known to be the newest. */
     long writtenAtMillis();
 

@@ -51,6 +51,7 @@ final class RollbackDetector {
 
     private final Environment env;
     private final String shard;
+    private final String endOfIncarnation;
     private final Deque<Witness> recent = new ArrayDeque<>();
 
     /** A restore that takes a while deletes what it listed at its start, which by its end is well behind the log's. */
@@ -64,6 +65,8 @@ final class RollbackDetector {
     RollbackDetector(Environment env, LogState state) {
         this.env = env;
         this.shard = state.shard().name();
+        this.endOfIncarnation =
+                Keys.ended(state.folder().numberAmong(env.store().buckets()), state.shard(), state.incarnation());
         this.anchor = new Witness(state.position(), state.position() - 1, checkOfLink(state));
         this.beganNanos = env.loop().nanoTime();
         this.anchoredNanos = beganNanos;
@@ -96,10 +99,11 @@ final class RollbackDetector {
                 .orElse(0);
         Witness newest = recent.getLast();
         boolean due = env.loop().nanoTime() - anchoredNanos >= INTERVAL.toNanos();
+        Stream<CompletableFuture<Void>> readings = Stream.concat(recent.reversed().stream(), Stream.of(due ? anchor : newest))
+                .distinct()
+                .map(earlier -> earlier.check().apply(newest.position()));
         return env.loop()
-                .resume(Futures.allOf(Stream.concat(recent.reversed().stream(), Stream.of(due ? anchor : newest))
-                        .distinct()
-                        .map(earlier -> earlier.check().apply(newest.position()))
+                .resume(Futures.allOf(Stream.concat(readings, Stream.of(requireLiveIncarnation()))
                         .toArray(CompletableFuture[]::new)))
                 .thenRun(() -> {
                     recent.removeIf(earlier -> earlier.position() <= landedEarlier);
@@ -111,14 +115,18 @@ final class RollbackDetector {
     }
 
     /**
-     * Rule R15. {@code accept-loss} cannot bar a segment of which nothing is left, and late copies of its objects may land
-     * afterwards. Only the command's snapshot or marker then shows that they are void. A store that refuses listings must still
-     * take writes, so this one has only a grace to answer in. Completes on the loop.
+     * Rule R15. {@code accept-loss} cannot bar a segment whose end it does not know, and late copies of the lost objects may land
+     * afterwards, so reading those back proves nothing. No clock shows that a node has slept either, so every check asks.
      */
-    CompletableFuture<Void> checkForRepair(LogFolder folder) {
-        // An earlier check may let one more position count meanwhile, and this owner store a snapshot of it.
-        long end = recent.getLast().position() + 1;
-        return env.loop().resume(unlessSilent(requireNoSuccessor(env.store(), folder, end)));
+    private CompletableFuture<Void> requireLiveIncarnation() {
+        return env.store().peek(endOfIncarnation, 0, 1).thenAccept(found -> {
+            if (found.isPresent()) {
+                throw new Broken(
+                        ErrorCode.MOVED,
+                        "accept-loss has ended its history, as " + endOfIncarnation
+                                + " shows. If no node can keep the shard, run accept-loss again");
+            }
+        });
     }
 
     /**

@@ -79,9 +79,6 @@ final class SegmentWriter {
     /** Every position through this one holds an object of {@link #send}. */
     private long storedThrough;
 
-    /** How often the node had been paused when the last check began that passed. */
-    private int pausesChecked;
-
     private boolean checking;
     private boolean leaving;
     private boolean looking;
@@ -266,14 +263,10 @@ final class SegmentWriter {
             checking = false;
             count();
         };
-        CompletableFuture<Void> whole =
-                detector.check(served.getLast().writes.getFirst().object().countedWhenSent());
-        int pauses = env.pauses().count();
-        (pauses > pausesChecked ? Futures.allOf(whole, detector.checkForRepair(folder)) : whole)
+        detector.check(served.getLast().writes.getFirst().object().countedWhenSent())
                 .handle((_, failure) -> conclude(
                         failure,
                         () -> {
-                            pausesChecked = pauses;
                             served.forEach(slot -> slot.checkedNanos = began);
                             stored.forEach(slot -> slot.checkedSinceStored = true);
                             goOn.run();

@@ -283,7 +283,6 @@ final class NodeController implements Claims.Listener {
 
     private void tick() {
         loop.schedule(timing.tick(), this::tick);
-        node.env().pauses().tick();
         membership.tick();
         levels.tick();
         storeAccess.tick();

@@ -32,8 +32,7 @@ public record Environment(
         Lake lake,
         PackCache cache,
         RowDecoder decoder,
-        ClusterLevel level,
-        Pauses pauses) {
+        ClusterLevel level) {
     /** For a node of this release. */
     public Environment(
             Scheduler loop,
@@ -57,8 +56,7 @@ public record Environment(
                 lake,
                 cache,
                 decoder,
-                new ClusterLevel(Levels.NEWEST),
-                new Pauses(loop));
+                new ClusterLevel(Levels.NEWEST));
     }
 
     /** Runs the work in the background and delivers its outcome on the loop. */

@@ -7,6 +7,7 @@ import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.TableRules;
+import io.tidewater.api.table.Timeline;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -106,6 +107,7 @@ final class TableCalls {
     private CompletableFuture<Void> logCreation(TableDefinition definition) {
         requireRoom(manifest, definition.name(), List.of());
         Environment env = context.env();
+        Timeline timeline = Timeline.firstIn(manifest.incarnation());
         return context.uploads()
                 .withLot(
                         definition,
@@ -122,7 +124,7 @@ final class TableCalls {
                                 .thenCompose(version -> context.upload(
                                                 version.uploads(), context.dueNow(definition.name()))
                                         .thenCompose(_ -> tombstones.commit(
-                                                new LogRecord.Create(definition, version.base(), lot.number())))))
+                                                new LogRecord.Create(definition, version.base().on(timeline), lot.number())))))
                 .thenRun(() -> Optional.ofNullable(manifest.named(definition.name(), 0))
                         .ifPresent(intents::finish));
     }

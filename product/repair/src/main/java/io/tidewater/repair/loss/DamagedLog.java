@@ -15,7 +15,6 @@ import io.tidewater.core.shard.state.Reconciler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -157,17 +156,6 @@ record DamagedLog(
         return beyond.stream()
                 .filter(object -> Bars.isBar(object) && object.position() > reached && isOnChain(object.place()))
                 .findFirst();
-    }
-
-    void forEachTableIdBeyond(BiConsumer<TableName, String> action) {
-        beyond.stream().flatMap(object -> object.records().stream()).forEach(record -> {
-            if (record instanceof LogRecord.Create create) {
-                action.accept(create.definition().name(), create.definition().id());
-            } else if (record instanceof LogRecord.OfTablet about
-                    && about.tablet().tableId() != null) {
-                action.accept(about.tablet().table(), about.tablet().tableId());
-            }
-        });
     }
 
     /** The tables that the objects beyond the hole speak of. */

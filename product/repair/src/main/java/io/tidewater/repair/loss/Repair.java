@@ -8,6 +8,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,16 +165,38 @@ public final class Repair {
         remains.replacements().forEach(claim -> await(store.upload(claim.key(), claim.encode())));
     }
 
-    /** Two runs at once can each store some of the states, and so leave shards that refuse each other's calls. */
-    private static List<String> unfinished(List<DamagedLog> shards) {
+    /**
+     * Two runs at once can each store some of the states, and so leave shards that refuse each other's calls. A store that
+     * loses a run's states leaves shards in an incarnation that is over.
+     */
+    private List<String> unfinished(List<DamagedLog> shards) {
         long newest = shards.stream()
                 .mapToLong(left -> left.manifest().incarnation())
                 .max()
                 .orElseThrow();
         return shards.stream()
-                .filter(left -> left.isBarred() || left.manifest().incarnation() != newest)
+                .filter(left -> left.isBarred() || left.manifest().incarnation() != newest || isOver(left))
                 .map(left -> left.shard().name())
                 .toList();
+    }
+
+    private boolean isOver(DamagedLog left) {
+        return endsOf(left.shard(), left.manifest().incarnation())
+                .anyMatch(key -> await(store.find(key)).isPresent());
+    }
+
+    private Stream<String> endsOf(ShardId shard, long incarnation) {
+        return IntStream.range(0, store.buckets().known()).mapToObj(bucket -> Keys.ended(bucket, shard, incarnation));
+    }
+
+    /** Stops the owners that no bar can: those beyond all that is left of their logs. Any shard may have had any incarnation. */
+    private void endIncarnationsOf(List<DamagedLog> shards) {
+        await(Futures.all(shards.stream()
+                .map(left -> left.manifest().incarnation())
+                .distinct()
+                .flatMap(incarnation -> roots.stream().flatMap(root -> endsOf(root, incarnation)))
+                .map(key -> store.upload(key, new byte[0]))
+                .toList()));
     }
 
     private DamageScan read() {
@@ -254,6 +278,7 @@ public final class Repair {
         }
         copyAside(trash);
         await(store.delete(trash));
+        endIncarnationsOf(shards);
         states.forEach(this::save);
         shards.forEach(this::barAgain);
         // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
@@ -296,15 +321,13 @@ public final class Repair {
     }
 
     private Reconciler mend(List<DamagedLog> shards) {
-        var mending = new Reconciler(
+        return new Reconciler(
                 shards.stream().map(DamagedLog::manifest).toList(),
                 shards.stream()
                         .filter(DamagedLog::isShort)
                         .map(DamagedLog::shard)
                         .collect(Collectors.toSet()),
                 nowMillis);
-        shards.stream().filter(DamagedLog::isShort).forEach(left -> left.forEachTableIdBeyond(mending::retireIfGone));
-        return mending;
     }
 
     private SortedMap<TableName, String> unreadable(List<DamagedLog> shards) {

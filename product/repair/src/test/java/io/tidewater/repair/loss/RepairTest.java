@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -362,6 +363,24 @@ class RepairTest {
         accept(store);
 
         assertThat(stored(AWAY).streams().stateOf(STREAM).orElseThrow().token()).isGreaterThan(Reconciler.LEAP);
+    }
+
+    /** Its owners would be refused every write, so the command must not find that there is nothing to do. */
+    @Test
+    void aClusterThatHasLostAllOfARunButTheEndOfItsIncarnationIsGivenAnother() {
+        var before = Map.copyOf(bucket.objects());
+        loseTheHomesEnd();
+        accept(store);
+        bucket.delete(bucket.objects().keySet().stream()
+                .filter(key -> !key.contains("/ended/"))
+                .toList());
+        before.forEach(bucket::put);
+        assertThat(planOf(store).barred()).contains(home.shard().name(), away.shard().name());
+
+        accept(store);
+
+        assertThat(planOf(store).barred()).isEmpty();
+        assertThat(rowsAway()).isEqualTo(1);
     }
 
     @Test

@@ -90,9 +90,9 @@ public final class Auditors {
                 if (!plan.vanished().contains(table.name()) && !shard.contains(HashSpace.positionOf(table.name(), 0))) {
                     throw Promise.AcknowledgedRowsAppearOnce.broken("accept-loss gave up " + table + " unannounced");
                 }
-                ledger.condemn(table.id());
                 ledger.losses().touch(table.name(), table.id());
-                ledger.left(table.id(), new long[0], firstLostStep, (_, _) -> true);
+                replies.forgetReceiptsOf(table.id());
+                ledger.giveUp(table.id(), firstLostStep);
             }
         }
         for (TableDefinition table : after) {

@@ -36,6 +36,7 @@ public final class Ledger {
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
     private final Set<String> condemned = new HashSet<>();
+    private final Set<String> givenUp = new HashSet<>();
 
     public Ledger(World world) {
         this.world = world;
@@ -70,8 +71,14 @@ public final class Ledger {
         condemned.add(tableId);
     }
 
+    /** An accepted loss has taken the table. If its creation is repeated, it is judged like any other that lost all its rows. */
+    void giveUp(String tableId, long firstLostStep) {
+        givenUp.add(tableId);
+        left(tableId, new long[0], firstLostStep, (_, _) -> true);
+    }
+
     public boolean mayBeDropped(String tableId) {
-        return condemned.contains(tableId);
+        return condemned.contains(tableId) || givenUp.contains(tableId);
     }
 
     public Session opened(TableDefinition table, long began, StreamState stream) {
@@ -110,6 +117,7 @@ public final class Ledger {
     /** The rows that the store would give a node that started now. */
     void stored(Tablet home, long[] ids, Metadata version) {
         String tableId = home.definition().id();
+        givenUp.remove(tableId);
         BitSet held = batchesIn(tableId, ids, "the store");
         requireNoneLost(held, "the store");
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));

@@ -12,7 +12,6 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.core.runtime.NodeMemory;
-import io.tidewater.core.runtime.Pauses;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
@@ -124,8 +123,7 @@ public final class Machine {
                 (format, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 },
-                new ClusterLevel(newestLevel),
-                new Pauses(process));
+                new ClusterLevel(newestLevel));
         var launched = new Node(address, cluster.settings(), memory, environment);
         Scheduler sockets = process.newThread();
         var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));

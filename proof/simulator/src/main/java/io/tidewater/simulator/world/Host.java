@@ -18,7 +18,7 @@ public final class Host implements Scheduler {
     private final World world;
     private final String name;
     private final RandomGenerator random;
-    private final long nanoOrigin;
+    private long nanoOrigin;
     private final List<Runnable> backlog = new ArrayList<>();
     private final @Nullable Hardware hardware;
     private final @Nullable Processor processor;
@@ -101,6 +101,11 @@ public final class Host implements Scheduler {
         List<Runnable> due = List.copyOf(backlog);
         backlog.clear();
         due.forEach(this::run);
+    }
+
+    /** Its monotonic clock did not count this much of a pause, as that of a suspended machine may not. */
+    public void miss(Duration slept) {
+        nanoOrigin -= slept.toNanos();
     }
 
     public void setClockError(Duration error) {

@@ -2,9 +2,15 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.simulator.world.StoreRequest;
+import java.util.concurrent.CompletableFuture;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
@@ -17,16 +23,17 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Copies of requests from a history that {@code accept-loss} gave up, which arrive once it has ended. */
 class LateCopiesAfterALossTest {
-    /** The command cannot bar a segment of which nothing is left, and its owner then finds all its objects again. */
+    /**
+     * The command cannot bar a segment of which nothing is left, and its owner then finds all its objects again. No time passes
+     * for a node whose clock has stood still.
+     */
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void anOwnerWhoseWholeSegmentLandsAgainAcknowledgesNothing(int writes) {
+    @CsvSource({"1, false, false", "3, false, false", "3, true, false", "3, false, true"})
+    void anOwnerWhoseWholeSegmentLandsAgainAcknowledgesNothing(int writes, boolean clockStops, boolean listingsHang) {
         try (var story = newStory(1, 1)) {
             Client.Writer writer = story.open("job");
             story.restartOwner();
@@ -35,18 +42,25 @@ class LateCopiesAfterALossTest {
             }
             Machine old = story.owner();
             story.cluster.machines().forEach(Machine::pause);
+            long pausedNanos = story.world.nowNanos();
             long link = story.manifest().fences().getLast();
             long end = story.manifest().position();
             List<String> lost = LongStream.rangeClosed(link, end)
                     .mapToObj(story.manifest()::keyAt)
                     .toList();
             Map<String, byte[]> before = Map.copyOf(story.cluster.store().objects());
-
             accept(story, link - 2, end);
+
             lost.forEach(key ->
                     story.cluster.store().seenByCommands().putIfAbsent(key, Objects.requireNonNull(before.get(key))));
             story.estrange(old);
             story.confine(story.client, old);
+            if (clockStops) {
+                old.host().miss(Duration.ofNanos(story.world.nowNanos() - pausedNanos));
+            }
+            if (listingsHang) {
+                story.hold(Story.sentBy(old).and(request -> request.verb() == StoreRequest.Verb.LIST));
+            }
             old.wake();
             var late = writer.append(1);
             story.pass(3);
@@ -57,38 +71,65 @@ class LateCopiesAfterALossTest {
         }
     }
 
-    /** The old tickets and positions would pass for the new table's. Another tablet shows its id, or the log beyond the hole. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aTableThatWasGivenUpIsNotMadeAgainUnderItsId(int tablets) {
-        assertThat(repeatALostCreation(tablets, tablets == 1)).contains("dropped");
+    /** Its other tablet has a tombstone, so its home needs one too. */
+    @Test
+    void aTableThatLostOnlyItsHomeIsNotMadeAgain() {
+        try (var story = newStory(12, 2)) {
+            story.writeTo(0, 1);
+
+            assertThat(failureOf(story, loseAndRepeatTheCreation(story))).isEqualTo(ErrorCode.NO_SUCH_TABLE);
+        }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "accept-loss cannot retire an id that nothing shows",
-            withExceptions = MultipleFailuresError.class)
-    void norIsOneThatLeftNoTrace() {
-        String answer = repeatALostCreation(1, false);
+    void aTableThatIsMadeAgainUnderItsIdRefusesTheLostOnesPositionsAndTickets() {
+        try (var story = newStory(12, 1)) {
+            story.write(2);
+            Receipt lost = story.await(story.client.checkpoint(ORDERS));
 
-        assertSoftly(fault -> fault.assertThat(answer).contains("dropped"));
+            story.await(loseAndRepeatTheCreation(story));
+            story.write(3);
+            Receipt made = story.await(story.client.checkpoint(ORDERS));
+
+            assertThat(made.tableId()).isEqualTo(lost.tableId());
+            TableDefinition table = story.tablet(0).definition();
+            BaseTable base = story.tablet(0).home().base();
+            assertThatThrownBy(() -> base.sequenceOf(table, lost.position(), base.position(table)))
+                    .extracting("code")
+                    .isEqualTo(ErrorCode.BAD_POSITION);
+            var withoutOrigin = new Call.Watch(ORDERS, lost.tableId(), 0, lost.published(), 0, null);
+            assertThat(failureOf(story, story.client.router().call(withoutOrigin)))
+                    .isEqualTo(ErrorCode.BAD_TICKET);
+        }
     }
 
-    private static String repeatALostCreation(int tablets, boolean lastObjectStays) {
-        try (var story = newStory(12, tablets)) {
-            story.writeTo(0, 1);
-            TableDefinition table = story.tablet(0).definition();
-            long end = story.manifest().position();
+    /** Its writer believes that the stream has rows which are gone. */
+    @Test
+    void aLateCopyOfAnOpenDoesNotGiveItsTokenAgainInSuchATable() {
+        try (var story = newStory(12, 1)) {
+            var open = new Call.OpenStream(ORDERS, story.tablet(0).definition().id(), 0, "job", "writer", 0);
+            long lost = story.await(story.client.router().call(open)).stream().token();
 
-            accept(story, 1, lastObjectStays ? end - 1 : end);
-            story.cluster.machines().forEach(Machine::kill);
-            story.cluster.machines().forEach(Machine::start);
+            story.await(loseAndRepeatTheCreation(story));
 
-            return story.await(story.client
-                    .router()
-                    .call(new Call.CreateTable(ORDERS, table.id(), table.schema(), tablets, List.of(), null))
-                    .handle((_, failure) -> failure == null ? "created" : failure.toString()));
+            assertThat(story.await(story.client.router().call(open)).stream().token())
+                    .isNotEqualTo(lost);
         }
+    }
+
+    private static CompletableFuture<?> loseAndRepeatTheCreation(Story story) {
+        TableDefinition table = story.tablet(0).definition();
+        accept(story, 1, story.manifest().position());
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().forEach(Machine::start);
+        return story.client
+                .router()
+                .call(new Call.CreateTable(ORDERS, table.id(), table.schema(), table.tablets(), List.of()));
+    }
+
+    private static ErrorCode failureOf(Story story, CompletableFuture<?> call) {
+        return story.await(call.handle((_, failure) -> TidewaterException.from(Objects.requireNonNull(failure, "it succeeded"))
+                .code()));
     }
 
     private static Story newStory(int shards, int tablets) {

@@ -15,6 +15,11 @@ public record GenerationNumbering(long base) {
     /** Keeps two numberings apart even if the clock was wrong for one of them. */
     private static final long LEAST_STEP = 1L << 32;
 
+    /** For a new table. An incarnation is 0, or the time at which a loss was accepted. */
+    static GenerationNumbering firstIn(long incarnation) {
+        return new GenerationNumbering(incarnation * PER_MILLISECOND);
+    }
+
     /** From the clock, since a restored backup knows nothing of the numberings that followed it. */
     GenerationNumbering next(long nowMillis) {
         return new GenerationNumbering(Math.max(base + LEAST_STEP, nowMillis * PER_MILLISECOND));

@@ -419,7 +419,7 @@ public final class Manifest implements LogState {
                     Collections.nCopies(definition.tablets(), 0L),
                     definition.tablets() == 1 ? 1 : 0,
                     false);
-            add(Tablet.empty(definition, 0, holdings, home));
+            add(Tablet.empty(definition, 0, incarnation, holdings, home));
             ledger.commit(create.upload());
         }
         return Outcome.DONE;
@@ -437,7 +437,7 @@ public final class Manifest implements LogState {
     void install(TableDefinition definition, int index, int first) {
         Tablet tablet = named(definition.name(), index);
         if (tablet == null && first == 0) {
-            add(Tablet.empty(definition, index, holdings, null));
+            add(Tablet.empty(definition, index, incarnation, holdings, null));
         } else if (tablet != null && tablet.definition().id().equals(definition.id())) {
             for (int i = tablet.definition().schemas().size() - first;
                     i >= 0 && i < definition.schemas().size();
@@ -656,7 +656,7 @@ public final class Manifest implements LogState {
         return lineage.includes(origin, position);
     }
 
-    /** See {@link Snapshot}. No record changes it. */
+    @Override
     public long incarnation() {
         return incarnation;
     }

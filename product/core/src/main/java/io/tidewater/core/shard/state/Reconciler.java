@@ -143,15 +143,6 @@ public final class Reconciler {
         return ahead;
     }
 
-    /** A late copy of its creation would make a lost table again, and its old tickets and positions would pass there. */
-    public void retireIfGone(TableName table, String id) {
-        Manifest holder = holderOf(manifests, table, 0);
-        Tablet home = holder.named(table, 0);
-        if (home == null || !home.definition().id().equals(id)) {
-            holder.remove(new LogRecord.Remove(table, id, 0, List.of()));
-        }
-    }
-
     /**
      * The state from which a shard carries on, with no owner, once its log is barred at position {@code bar}. What mending
      * let go of is not garbage, since it may be the last copy of a row.
@@ -234,7 +225,8 @@ public final class Reconciler {
             if (tabletOf(holderOf(table, 0), table, 0) == null) {
                 vanished.add(table.name());
                 manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
-                retireIfGone(table.name(), table.id());
+                // The home too, or a late copy of the creation would make a table whose other tablets have tombstones.
+                holderOf(table, 0).remove(new LogRecord.Remove(table.name(), table.id(), 0, List.of()));
             } else {
                 holderOf(table, 0).install(table, 0, 0);
             }
@@ -293,11 +285,7 @@ public final class Reconciler {
     }
 
     private static Manifest holderOf(List<Manifest> manifests, TableDefinition table, int index) {
-        return holderOf(manifests, table.name(), index);
-    }
-
-    private static Manifest holderOf(List<Manifest> manifests, TableName table, int index) {
-        long position = HashSpace.positionOf(table, index);
+        long position = HashSpace.positionOf(table.name(), index);
         return manifests.stream()
                 .filter(manifest -> manifest.shard().contains(position))
                 .findAny()

@@ -26,6 +26,9 @@ public final class Tablet {
     /** That of {@link Manifest#tablets}. */
     static final Comparator<Tablet> MANIFEST_ORDER = Comparator.comparingLong(tablet -> tablet.place);
 
+    /** {@link WriterTokens} have room for five times as many. */
+    private static final long FIRST_TOKENS = 100_000_000;
+
     private final TabletRef ref;
     private final Streams streams;
     private final PostKeys keys;
@@ -65,17 +68,24 @@ public final class Tablet {
         this.home = home;
     }
 
-    static Tablet empty(TableDefinition definition, int index, PackReferences holdings, @Nullable Home home) {
-        return new Tablet(
+    /**
+     * A late copy of its creation can make a table again that a loss took without trace. Its tokens and tickets must differ
+     * from the lost one's, so they start from the shard's incarnation, which all of a table's tablets are made in.
+     */
+    static Tablet empty(
+            TableDefinition definition, int index, long incarnation, PackReferences holdings, @Nullable Home home) {
+        var tablet = new Tablet(
                 definition,
                 index,
-                new Streams(List.of(), List.of(), 0),
+                new Streams(List.of(), List.of(), incarnation % FIRST_TOKENS),
                 List.of(),
                 List.of(),
                 List.of(),
                 new Generations(holdings, 0, List.of(), List.of(), 1),
                 List.of(),
                 home);
+        tablet.renumber(GenerationNumbering.firstIn(incarnation));
+        return tablet;
     }
 
     static Tablet restore(SavedTablet saved, List<Schema> allSchemas, PackReferences holdings) {
