@@ -7,6 +7,7 @@ import tidewater
 
 from frail import FrailCluster, StoreRequest, behave
 from harness import wait_until
+from repairs import stop_nodes
 
 TABLE, VAULT = "back.clicks", "s3://lake/vault"
 RESTORE = ("restore", "--from", VAULT, "--table", TABLE)
@@ -85,3 +86,12 @@ def test_a_table_comes_back_whole_or_not_at_all_and_its_jobs_resume(frail: Frail
 
     frail.run("table", "create", "back.twin", "--like", TABLE, "--if-not-exists")
     assert frail.run("checkpoint", "--namespace", "back").stdout.count(b"readable until") == 2
+
+    # Its offsets now count a deleted row, and it has the transaction of its own restore.
+    frail.run("backup", "--to", VAULT)
+    frail.run(*RESTORE, "--as", "other.again")
+    with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+        cursors = [each.cursor or "" for each in client.list_transactions("other.again")]
+    assert sorted(cursor.rpartition(": ")[2] for cursor in cursors) == ["20", "21", "tuesday"]
+    stop_nodes(frail)
+    assert frail.json("verify")["sound"]

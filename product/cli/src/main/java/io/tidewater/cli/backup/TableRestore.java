@@ -22,6 +22,7 @@ import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.restore.OneTable;
+import io.tidewater.repair.restore.RestoringTransaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -47,11 +48,11 @@ record TableRestore(
     private static final int KEYS_AT_ONCE = 10_000;
 
     /** Rows that are all staged, or with no writer were committed by an earlier run. */
-    record Staged(@Nullable TransactionWriter writer, long rows, TableDefinition source) {}
+    record Staged(@Nullable TransactionWriter writer, long rows, long rowsCounted, TableDefinition source) {}
 
     Staged stage(OneTable source) {
         TableDefinition model = source.image().definition();
-        String name = OneTable.TRANSACTION_PREFIX + model.id();
+        String name = RestoringTransaction.nameFor(model);
         Tables tables = session.tables();
         Tables.Creation creation =
                 session.await(tables.unlessItExists(target, () -> tables.createLike(target, model, null, null)));
@@ -61,7 +62,7 @@ record TableRestore(
                 .stream()
                 .filter(each -> each.name().equals(name))
                 .findFirst();
-        if (backup != null && earlier.filter(run -> backup.equals(run.cursor())).isPresent()) {
+        if (backup != null && earlier.filter(run -> RestoringTransaction.isFrom(run, backup)).isPresent()) {
             long restored = earlier.orElseThrow().rows();
             if (!holdsJustTheRowsOf(source)) {
                 throw new TidewaterException(
@@ -69,7 +70,7 @@ record TableRestore(
                         "table \"" + target + "\" was restored from this backup, and has changed since."
                                 + " Give another name with --as, or drop it first");
             }
-            return new Staged(null, restored, model);
+            return new Staged(null, restored, 0, model);
         }
         if (!creation.isNew()
                 && !(isShapedLike(table, model)
@@ -86,18 +87,19 @@ record TableRestore(
         session.await(tables.change(table, new DefinitionChange.SetRetention(null)));
         source.image().tablets().forEach(tablet -> adoptWriters(tablet, table));
 
+        long rowsCounted = rowsCountedByWriters();
         var bar = new ProgressBar(terminal, "Staging", 0);
         var rows = new AtomicLong();
         source.forEachBatch(batch -> {
             session.await(writer.append(batch));
             bar.show(rows.addAndGet(batch.rowCount()));
         });
-        return new Staged(writer, rows.get(), model);
+        return new Staged(writer, rows.get(), rowsCounted, model);
     }
 
     void commit(Staged staged) {
         if (staged.writer != null) {
-            session.await(staged.writer.commit(backup));
+            session.await(staged.writer.commit(RestoringTransaction.cursorOf(backup, staged.rowsCounted)));
         }
         // A small commit goes through the log, and stock readers should have it too.
         session.await(session.checkpoints().checkpoint(target));
@@ -129,6 +131,16 @@ record TableRestore(
         return !table.id().equals(model.id())
                 && table.schema().equals(model.schema())
                 && table.tablets() == model.tablets();
+    }
+
+    /** The table is asked, since a killed run may have given it writers that this source no longer has. */
+    private long rowsCountedByWriters() {
+        return session.await(session.streams().list(target)).stream()
+                        .mapToLong(StreamState::nextOffset)
+                        .sum()
+                + session.await(session.transactions().list(target)).stream()
+                        .mapToLong(each -> each.rows() - RestoringTransaction.rowsCountedAgain(each))
+                        .sum();
     }
 
     /** As a run leaves it that is killed right after the creation. */

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One table of a source, as rows, for bringing it into a cluster that runs. Its methods block. */
 public final class OneTable {
-    /** With the source table's id after it, this names the transaction that commits the restored rows. */
-    public static final String TRANSACTION_PREFIX = "restore-";
-
     private static final long HANDFUL_BYTES = 32 << 20;
 
     private final TableImage image;
@@ -55,10 +52,6 @@ public final class OneTable {
             Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
         var search = new Search<>(name, shop, reader);
         return source.copyTo(search).thenApply(_ -> search.outcome());
-    }
-
-    public static boolean isRestoringTransaction(String name) {
-        return name.matches(TRANSACTION_PREFIX + "[0-9a-fA-F-]{36}");
     }
 
     public TableImage image() {

@@ -10,7 +10,6 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
-import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Manifest;
@@ -19,7 +18,7 @@ import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
-import io.tidewater.repair.restore.OneTable;
+import io.tidewater.repair.restore.RestoringTransaction;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,21 +79,13 @@ final class TableCheck {
         }
         long unpublished = 0;
         long acknowledged = first.transactions().entries().stream()
-                .filter(entry -> !entry.stopped())
-                .mapToLong(SavedTransaction::rows)
+                .mapToLong(entry -> (entry.stopped() ? 0 : entry.rows()) - RestoringTransaction.rowsCountedAgain(entry.state()))
                 .sum();
         faults.checkEach(first.staged().batches(), FILES_AT_ONCE, this::checkStaged);
         for (Tablet tablet : tabletsOf(first)) {
             unpublished += checkTablet(tablet, home.published().get(tablet.index()));
             acknowledged += tablet.streams().acknowledgedRows();
         }
-        // A table that was restored alone has another table's offsets, which count its rows again, and removed ones
-        // too.
-        acknowledged = first.transactions().entries().stream()
-                .filter(entry -> OneTable.isRestoringTransaction(entry.name()))
-                .mapToLong(entry -> entry.stopped() ? 0 : entry.rows())
-                .min()
-                .orElse(acknowledged);
         // A deleted stream's rows stay, so a table may hold more.
         if (base.problems().isEmpty() && base.rows() + base.removedRows() + unpublished < acknowledged) {
             faults.add(

@@ -30,6 +30,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import io.tidewater.core.format.snapshot.SavedTransaction;
+import io.tidewater.repair.restore.RestoringTransaction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -235,6 +238,29 @@ class DamageTest {
         forge(TYPES, 0, tablet -> tablet.putArray("generations"));
 
         assertFault(TYPES + " holds 6 rows", "acknowledged 15");
+    }
+
+    /** The table has 15 rows, and its offsets count 15. Say that 4 were restored, under offsets that then counted 6 or 3. */
+    @Test
+    void aRestoredTableMustHoldTheRestoredRowsAndAllThatItsOffsetsHaveCountedSince() {
+        forgeRestore(4, 6);
+        assertThat(verify().faults()).isEmpty();
+
+        forgeRestore(4, 3);
+        assertFault(TYPES + " holds 15 rows", "acknowledged 16");
+    }
+
+    private void forgeRestore(long rows, long counted) {
+        var restore = new SavedTransaction(
+                "restore-" + new UUID(1, 2),
+                0,
+                1,
+                rows,
+                RestoringTransaction.cursorOf("a backup", counted),
+                List.of(),
+                1,
+                false);
+        forge(TYPES, 0, tablet -> tablet.putArray("transactions").add(Wire.CBOR.<JsonNode>valueToTree(restore)));
     }
 
     @Test
