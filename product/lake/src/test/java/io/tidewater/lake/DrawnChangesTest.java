@@ -120,6 +120,30 @@ class DrawnChangesTest {
         assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
     }
 
+    /** Each burst brings 25 columns, of which the last comes while the round for the others is under way. */
+    @Test
+    void aHundredColumnsThatAreGainedInADayRewriteOldRowsOnceForEachRoundThatFindsSome() {
+        table.append(Rows.edges(table.schema(), 50, new Random(1)));
+        table.change(new DefinitionChange.GainColumns(true));
+
+        for (int column = 0; column < 100; column++) {
+            Rewrite underWay = column % 25 == 24 ? table.startRewrite() : null;
+            table.redefine(table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT)));
+            if (underWay != null) {
+                table.finish(underWay);
+                assertThat(table.base.wantsMaintenance()).isTrue();
+            }
+            table.advance(Duration.ofMinutes(14));
+        }
+        assertThat(table.rewrittenRows).isEqualTo(4 * 50);
+
+        table.maintain();
+        table.change(new DefinitionChange.GainColumns(false));
+        table.maintain();
+        assertThat(table.rewrittenRows).isEqualTo(5 * 50);
+        assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
