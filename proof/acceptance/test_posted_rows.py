@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count, cycle
 from pathlib import Path
 
+import tidewater
+
 from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, wait_until
 from repairs import stop_nodes
@@ -106,3 +108,32 @@ def test_posts_land_once_through_a_kill_and_restores(frail: FrailCluster, tmp_pa
     frail.env["TIDEWATER_STORE"] = NEW
     frail.start_nodes()
     assert_repeats_add_nothing(frail, keys, TABLE)
+
+
+def answer_to(frail: FrailCluster, table: str, key: str, row: dict[str, float]) -> str:
+    body = json.dumps([row]).encode()
+    request = urllib.request.Request(f"{frail.urls[0]}/v1/tables/{table}/rows", body, {"Idempotency-Key": key})
+    try:
+        with urllib.request.urlopen(request, timeout=PATIENCE_S):
+            return "stored"
+    except urllib.error.HTTPError as refusal:
+        return refusal.read().decode()
+
+
+def test_a_repeat_from_before_a_change_and_a_restore_is_not_sent_to_a_new_key(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    frail.run("table", "create", TABLE, "--columns", "price float, old int")
+    posts = {"exact": {"price": 0.5}, "rounded": {"price": 0.1}, "renamed": {"old": 1}}
+    assert {answer_to(frail, TABLE, key, row) for key, row in posts.items()} == {"stored"}
+    with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+        client.widen_column(TABLE, "price", "double")
+        client.rename_column(TABLE, "old", "new")
+    assert answer_to(frail, TABLE, "later", {"price": 0.2}) == "stored"
+    frail.run("backup", "--to", VAULT)
+    frail.run("restore", "--from", VAULT, "--table", TABLE, "--as", "shop.copy")
+
+    assert answer_to(frail, "shop.copy", "exact", posts["exact"]) == "stored"
+    for key in ("rounded", "renamed"):
+        assert "do not send them under a new key" in answer_to(frail, "shop.copy", key, posts[key])
+    assert "already has other rows" in answer_to(frail, "shop.copy", "later", {"price": 0.3})
+    assert frail.scan("shop.copy").num_rows == 4

@@ -718,6 +718,7 @@ components:
               low: {type: integer, format: int64}
               until_millis: {type: integer, format: int64}
               digest: {type: integer, format: int64}
+              earlier_schema: {type: boolean}
     SetDefaultRetentionCall:
       type: object
       required: [op, namespace, from_revision]

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param high with {@code low}, the hash of the post's key
  * @param digest of its rows. Absent if the table has lost rows since, which may be these
+ * @param earlierSchema whether the table's columns have changed since, so that the same post may now have another digest
  */
 public record KeyState(
-        long high, long low, long untilMillis, @Nullable Long digest) {}
+        long high, long low, long untilMillis, @Nullable Long digest, @Nullable Boolean earlierSchema) {}

@@ -18,7 +18,6 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.scan.Scan;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.TransactionWriter;
-import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.restore.OneTable;
@@ -85,7 +84,7 @@ record TableRestore(
         }
         // The rows may be wanted just because they have expired.
         session.await(tables.change(table, new DefinitionChange.SetRetention(null)));
-        source.image().tablets().forEach(tablet -> adoptWriters(tablet, table));
+        source.image().tablets().forEach(tablet -> adoptWriters(tablet, model, table));
 
         long rowsCounted = rowsCountedByWriters();
         var bar = new ProgressBar(terminal, "Staging", 0);
@@ -151,14 +150,14 @@ record TableRestore(
     }
 
     /** Before the rows, so that a job which starts too soon still resumes from its cursor. */
-    private void adoptWriters(TabletImage tablet, TableDefinition table) {
+    private void adoptWriters(TabletImage tablet, TableDefinition model, TableDefinition table) {
         tablet.streams().stream()
                 .map(stream -> new StreamState(stream.name(), 0, stream.nextOffset(), stream.cursor(), stream.epoch()))
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(
                         new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of(), null))));
         tablet.keys().stream()
-                .map(SavedKey::state)
+                .map(key -> key.state(model.schemaId()))
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some))));

@@ -89,8 +89,7 @@ public final class Poster {
 
     /** A refused post may be a repeat from before the columns changed, or may lack only columns that the table would gain. */
     private CompletableFuture<Long> reconsider(Post post, TableDefinition table, Throwable failure) {
-        boolean mayRepeat =
-                post.key != null && table.schemaId() > 0 && WORTH_A_SECOND_READING.contains(codeOf(failure));
+        boolean mayRepeat = post.key != null && WORTH_A_SECOND_READING.contains(codeOf(failure));
         boolean mayGain = codeOf(failure) == ErrorCode.BAD_ROWS && table.rules().gainsColumns();
         if (!mayRepeat && !mayGain) {
             return Futures.failed(failure);
@@ -110,6 +109,10 @@ public final class Poster {
     /** Gives nothing unless the key's rows were stored in an earlier schema, and the body can be read in that. */
     private CompletableFuture<Optional<Long>> repeatInFirstSchema(Post post, TableDefinition table, Reply.Key key) {
         Integer first = key.schemaId();
+        if (first == null && key.refusal() != null && key.refusal().code() == ErrorCode.KEY_REUSED) {
+            // Nothing says how to read it, so rows that do not fit may still be a repeat.
+            return Futures.failed(key.refusal().toException());
+        }
         if (first == null || first >= table.schemaId()) {
             return Futures.completed(Optional.empty());
         }

@@ -110,7 +110,7 @@ final class StreamCalls {
                 .thenApply(tablet -> {
                     SavedKey known = call.key() == null ? null : tablet.keys().find(KeyExpirer.nameOf(call.key()));
                     return new Reply.Key(
-                            known == null || known.inDoubt() ? null : known.schemaId(),
+                            known != null && known.hasSchema() ? known.schemaId() : null,
                             tablet.keys()
                                     .obstacleToNewRows(
                                             known, tablet, context.manifest().rationBytes())

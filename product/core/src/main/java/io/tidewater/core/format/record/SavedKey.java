@@ -8,22 +8,30 @@ import io.tidewater.api.table.KeyState;
  * What a tablet remembers of a post.
  *
  * @param high with {@code low}, the first half of the SHA-256 of the post's name
- * @param schemaId the one that {@code digest} was worked out in, or -1 if the tablet has lost rows since, which may be these
+ * @param schemaId the one that {@code digest} was worked out in, or -1 if the tablet has lost rows since, which may be these,
+ *     or -2 if it was a schema that a restore has left behind
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({"high", "low", "until_millis", "schema_id", "digest"})
 public record SavedKey(long high, long low, long untilMillis, int schemaId, long digest) {
     private static final int IN_DOUBT = -1;
+    private static final int LEFT_BEHIND = -2;
 
     /** For a table whose first schema is the last of the table that had the key. */
     public static SavedKey adopted(KeyState key) {
         Long digest = key.digest();
-        return new SavedKey(
-                key.high(), key.low(), key.untilMillis(), digest == null ? IN_DOUBT : 0, digest == null ? 0 : digest);
+        int schemaId = digest == null ? IN_DOUBT : Boolean.TRUE.equals(key.earlierSchema()) ? LEFT_BEHIND : 0;
+        return new SavedKey(key.high(), key.low(), key.untilMillis(), schemaId, digest == null ? 0 : digest);
     }
 
-    public KeyState state() {
-        return new KeyState(high, low, untilMillis, inDoubt() ? null : digest);
+    /** @param lastSchemaId that of the table which has this key */
+    public KeyState state(int lastSchemaId) {
+        return new KeyState(high, low, untilMillis, inDoubt() ? null : digest, schemaId != lastSchemaId);
+    }
+
+    /** Whether a post can be read as this key's was, so that another digest proves other rows. */
+    public boolean hasSchema() {
+        return schemaId >= 0;
     }
 
     public SavedKey doubted() {

@@ -108,13 +108,7 @@ public final class PostKeys {
     public Optional<Outcome.Refused> obstacleToNewRows(@Nullable SavedKey known, Tablet tablet, long ration) {
         TableDefinition table = tablet.definition();
         if (known != null) {
-            return refuse(
-                    ErrorCode.KEY_REUSED,
-                    known.inDoubt()
-                            ? table.name() + " has lost rows since this Idempotency-Key was used. Find out whether"
-                                    + " these are among them, and if so post them under a new key"
-                            : table.name() + " already has other rows under this Idempotency-Key, so these were not"
-                                    + " stored. Give each new request a new key");
+            return refuse(ErrorCode.KEY_REUSED, table.name() + whyUsed(known));
         }
         if (size() >= Limits.MAX_KEYS_PER_TABLET || sizeBytes() >= ration) {
             return refuse(
@@ -135,6 +129,16 @@ public final class PostKeys {
                             + table.name() + " " + standIn.get() + "`, and post only the others");
         }
         return Optional.empty();
+    }
+
+    private static String whyUsed(SavedKey known) {
+        if (known.hasSchema()) {
+            return " already has other rows under this Idempotency-Key, so these were not stored. Give each new request a new key";
+        }
+        return known.inDoubt()
+                ? " has lost rows since this Idempotency-Key was used. Find out whether these are among them, and if so post them under a new key"
+                : " was restored with rows under this Idempotency-Key, from before its columns changed, and cannot tell whether these are the same."
+                        + " If this is a repeat, its rows are stored: do not send them under a new key";
     }
 
     /** Rows of nulls add nothing to a batch's digest, so their count goes into its high half. */
