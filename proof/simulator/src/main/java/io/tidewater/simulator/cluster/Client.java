@@ -25,6 +25,7 @@ import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.check.Batch;
+import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.check.Removals;
 import io.tidewater.simulator.check.Session;
 import io.tidewater.simulator.lake.Metadata;
@@ -128,6 +129,16 @@ public final class Client {
                     oldest.endsWith("renamed")
                             ? new DefinitionChange.DropColumn(oldest)
                             : new DefinitionChange.RenameColumn(oldest, oldest + " renamed"));
+        });
+    }
+
+    public CompletableFuture<Reply.Table> sortBy(TableName table, List<String> terms) {
+        return tables.change(table, new DefinitionChange.SortBy(terms)).thenApply(changed -> {
+            TableDefinition sorted = changed.definition();
+            if (!sorted.rules().sorting().textIn(sorted.schema()).equals(terms)) {
+                world.fail(Promise.EverythingFinishes.broken("sorting by " + terms + " gave " + sorted));
+            }
+            return changed;
         });
     }
 

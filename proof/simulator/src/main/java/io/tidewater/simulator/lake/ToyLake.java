@@ -22,6 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Comparator;
+import java.util.stream.LongStream;
+import io.tidewater.api.table.Sorting;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -187,7 +190,7 @@ public final class ToyLake implements Lake {
                                         stamps.remove(files.indexOf(replaced)).decode());
                                 files.remove(replaced);
                             }
-                            stamps.add(Metadata.Stamped.of(Stamps.concat(joined)));
+                            stamps.add(Metadata.Stamped.of(compaction.inItsOrder(Stamps.concat(joined))));
                             files.add(compaction.compacted.key());
                             obsolete.addAll(compaction.replaced);
                             if (purgeAt <= nowMillis) {
@@ -288,10 +291,15 @@ public final class ToyLake implements Lake {
         return load(base)
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(
-                                ids -> new Compaction(
-                                        table.schemaId(),
-                                        before.files(),
-                                        new Upload(keyPrefix + "all" + DATA_SUFFIX, dataFileOf(ids))),
+                                ids -> {
+                                    List<Integer> order = orderOf(ids, table.rules().sorting());
+                                    long[] sorted = order.stream().mapToLong(row -> ids[row]).toArray();
+                                    return new Compaction(
+                                            table.schemaId(),
+                                            before.files(),
+                                            order,
+                                            new Upload(keyPrefix + "all" + DATA_SUFFIX, dataFileOf(sorted)));
+                                },
                                 threads));
     }
 
@@ -339,7 +347,25 @@ public final class ToyLake implements Lake {
         return Stream.concat(keys.stream(), Stream.of(last)).toList();
     }
 
-    private record Compaction(int schemaId, List<String> replaced, Upload compacted) implements Rewrite {
+    /** A file has only ids, so those are what it is sorted by. */
+    private static List<Integer> orderOf(long[] ids, Sorting sorting) {
+        Stream<Integer> rows = IntStream.range(0, ids.length).boxed();
+        if (sorting.keys().isEmpty()) {
+            return rows.toList();
+        }
+        Comparator<Integer> byId = Comparator.comparingLong(row -> ids[row]);
+        return rows.sorted(sorting.keys().getFirst().descending() ? byId.reversed() : byId).toList();
+    }
+
+    /** @param order for each of its rows, where that lay in the files that it replaces */
+    private record Compaction(int schemaId, List<String> replaced, List<Integer> order, Upload compacted) implements Rewrite {
+        Stamps inItsOrder(Stamps before) {
+            long[] each = LongStream.generate(before.ofEachRow()::nextLong).limit(order.size()).toArray();
+            var after = new Stamps.Builder();
+            order.forEach(row -> after.add(each[row], 1));
+            return after.build();
+        }
+
         @Override
         public List<Upload> uploads() {
             return List.of(compacted);

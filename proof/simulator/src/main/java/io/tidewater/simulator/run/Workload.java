@@ -42,6 +42,7 @@ final class Workload {
         CREATE(2),
         LIST(3),
         ADD_COLUMN(1),
+        SORT(1),
         DROP(1),
         KILL_CLIENT(2),
         PAUSE_CLIENT(1);
@@ -198,6 +199,7 @@ final class Workload {
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case LIST -> track(action, client, table, client.list());
             case ADD_COLUMN -> track(action, client, table, client.changeColumns(table));
+            case SORT -> track(action, client, table, client.sortBy(table, dice.pick(List.of(List.of("id"), List.of("id desc"), List.<String>of()))));
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");
@@ -372,7 +374,7 @@ final class Workload {
             // Parts are kept for only a few seconds here.
             case NO_SUCH_PART -> action == Action.COMMIT;
             case TABLE_EXISTS -> action == Action.CREATE;
-            case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN;
+            case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN || action == Action.SORT;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.
             case STREAM_FENCED -> action == Action.APPEND || hadRival || undone || losses.hasStoppedStreams(table);
             // A reader that outlasts the retention period, or cannot reach the store, fails loudly.

@@ -76,6 +76,7 @@ class SeedsTest {
                                 "finished CHECKPOINT",
                                 "finished FINISH_SAVED_TICKET",
                                 "finished ADD_COLUMN",
+                                "finished SORT",
                                 "finished DROP",
                                 "finished LIST",
                                 "finished a backup",
