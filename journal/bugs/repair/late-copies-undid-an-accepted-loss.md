@@ -1,5 +1,7 @@
 # Late copies of requests undid an accepted loss
 
+Both fixes [were later replaced](a-fence-for-sleepers-without-timing.md), which closed what they left open.
+
 **Found by** seeds 4102122 and 4101431, the only failures among 10,000 new ones.
 
 ## An owner whose segment landed again

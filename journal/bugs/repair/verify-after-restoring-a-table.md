@@ -7,5 +7,8 @@
 **Fix.** Such a table must hold the rows of that transaction, and its offsets are not compared. Leaving out only the transaction would not do,
 since the old offsets also count rows that were removed before the backup. `test_features_fixture.py` fails without the fix.
 
-**What is left.** For a restored table, `verify` no longer notices from counts alone that later rows are missing. It still checks every object.
-Deleting the transaction can bring the false alarm back, if the old table had removed rows. An exact check needs a stored count, and so a new level.
+**That blinded it,** since it no longer noticed from counts that later rows were missing. So the transaction's cursor now says how many rows the table's writers had counted
+before the commit, and `verify` takes that many off. A restored table is then checked as exactly as any other, through further backups and restores too (`DamageTest`, `test_one_table.py`).
+The count is asked of the new table, since a killed run may have left it streams that a newer backup lacks. A restore that was killed and not repeated is now reported, as its offsets do count rows that are missing.
+
+A stored count in each tablet would also survive the deletion of that transaction, which can bring the false alarm back if the old table had removed rows. It would change snapshots and backups, and was not built.

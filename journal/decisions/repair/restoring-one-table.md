@@ -11,3 +11,5 @@ A table that was dropped by mistake could only come back with a whole new cluste
 Rows alone were not enough: a job that opens its stream on the restored table would find no cursor, and send everything again. Cursors could be set through ordinary
 calls, but offsets and commit numbers could not, so there is one new record, `adopted`. It comes before the rows, so that a job which starts too soon resumes rightly. It only
 replaces names that nobody has opened, and never moves one back. That lets a second run use a newer backup, and makes a late copy from the first harmless.
+
+It stays a command, with no HTTP call or client method. Over HTTP a node would read the backup, which the second row rules out. A client would need the store's client and the readers of every stored format.

@@ -50,3 +50,6 @@ share a rewrite, and the first reader waits for it. The pauses are in the histor
 | Pauses only for large tables | Those would stay wrong for weeks, and not for the hours of a rewrite |
 
 The price is the first row of the table above: a `write` token can cause up to 200 rewrites in the life of a table that has opted in. They run below every checkpoint.
+
+The test of four rewrites in a day went with the pauses, since they were that bound. `DrawnChangesTest` now holds what is left of it exactly: a hundred columns cost one rewrite for each round that
+finds some, a column that comes during a round is not forgotten, and nothing else causes one.
