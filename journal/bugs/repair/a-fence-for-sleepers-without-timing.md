@@ -50,3 +50,8 @@ and acknowledged rows that were never stored. It is now excused only while it is
 `WokenChildTest` had one case that wound the bucket back between a pack's upload and its record, once the extra read had shifted the draws. The auditors, which are not told, blamed the node for the missing pack. It now waits for the record first.
 
 **Tests.** `LateCopiesAfterALossTest`, of which four cases failed before, and `RepairTest.aClusterThatHasLostAllOfARunButTheEndOfItsIncarnationIsGivenAnother`.
+
+## A side effect: pings in a shrinking cluster
+
+With the draws shifted, `ScaleTest` counted 271 pings a node in the worst second against a limit of 270. Counted by cause, about 7,900 of 13,000 were announcements between two nodes that were both stopping.
+Those now wait for the next tick, and the figure is FIG.

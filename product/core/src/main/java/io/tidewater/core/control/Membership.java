@@ -471,8 +471,10 @@ public final class Membership {
 
     /** Tells every peer this node's status ahead of its next ping: a watcher at once, and the others a few changes at a time. */
     public void announce() {
+        boolean stopping = ownStatus.get().draining();
         for (Peer peer : List.copyOf(peers.values())) {
-            if (peer.watched) {
+            // Two nodes that are stopping take nothing from each other, so their news can wait for the next tick.
+            if (peer.watched && !(stopping && peer.status != null && peer.status.draining())) {
                 pingUnlessPinging(peer);
             } else if (!peer.dead) {
                 announceTo(peer.address);
