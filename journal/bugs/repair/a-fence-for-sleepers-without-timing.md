@@ -54,4 +54,4 @@ and acknowledged rows that were never stored. It is now excused only while it is
 ## A side effect: pings in a shrinking cluster
 
 With the draws shifted, `ScaleTest` counted 271 pings a node in the worst second against a limit of 270. Counted by cause, about 7,900 of 13,000 were announcements between two nodes that were both stopping.
-Those now wait for the next tick, and the figure is FIG.
+Those now wait for the next tick, and the figure is 107.

@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param earlierSchema whether the table's columns have changed since, so that the same post may now have another digest
  */
 public record KeyState(
-        long high, long low, long untilMillis, @Nullable Long digest, @Nullable Boolean earlierSchema) {}
+        long high,
+        long low,
+        long untilMillis,
+        @Nullable Long digest,
+        @Nullable Boolean earlierSchema) {}

@@ -61,7 +61,9 @@ record TableRestore(
                 .stream()
                 .filter(each -> each.name().equals(name))
                 .findFirst();
-        if (backup != null && earlier.filter(run -> RestoringTransaction.isFrom(run, backup)).isPresent()) {
+        if (backup != null
+                && earlier.filter(run -> RestoringTransaction.isFrom(run, backup))
+                        .isPresent()) {
             long restored = earlier.orElseThrow().rows();
             if (!holdsJustTheRowsOf(source)) {
                 throw new TidewaterException(

@@ -99,7 +99,8 @@ final class RollbackDetector {
                 .orElse(0);
         Witness newest = recent.getLast();
         boolean due = env.loop().nanoTime() - anchoredNanos >= INTERVAL.toNanos();
-        Stream<CompletableFuture<Void>> readings = Stream.concat(recent.reversed().stream(), Stream.of(due ? anchor : newest))
+        Stream<CompletableFuture<Void>> readings = Stream.concat(
+                        recent.reversed().stream(), Stream.of(due ? anchor : newest))
                 .distinct()
                 .map(earlier -> earlier.check().apply(newest.position()));
         return env.loop()

@@ -123,8 +123,8 @@ final class TableCalls {
                                         .thenApply(_ -> version))
                                 .thenCompose(version -> context.upload(
                                                 version.uploads(), context.dueNow(definition.name()))
-                                        .thenCompose(_ -> tombstones.commit(
-                                                new LogRecord.Create(definition, version.base().on(timeline), lot.number())))))
+                                        .thenCompose(_ -> tombstones.commit(new LogRecord.Create(
+                                                definition, version.base().on(timeline), lot.number())))))
                 .thenRun(() -> Optional.ofNullable(manifest.named(definition.name(), 0))
                         .ifPresent(intents::finish));
     }

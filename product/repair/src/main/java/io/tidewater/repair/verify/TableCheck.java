@@ -79,7 +79,8 @@ final class TableCheck {
         }
         long unpublished = 0;
         long acknowledged = first.transactions().entries().stream()
-                .mapToLong(entry -> (entry.stopped() ? 0 : entry.rows()) - RestoringTransaction.rowsCountedAgain(entry.state()))
+                .mapToLong(entry ->
+                        (entry.stopped() ? 0 : entry.rows()) - RestoringTransaction.rowsCountedAgain(entry.state()))
                 .sum();
         faults.checkEach(first.staged().batches(), FILES_AT_ONCE, this::checkStaged);
         for (Tablet tablet : tabletsOf(first)) {

@@ -375,7 +375,8 @@ class RepairTest {
                 .filter(key -> !key.contains("/ended/"))
                 .toList());
         before.forEach(bucket::put);
-        assertThat(planOf(store).barred()).contains(home.shard().name(), away.shard().name());
+        assertThat(planOf(store).barred())
+                .contains(home.shard().name(), away.shard().name());
 
         accept(store);
 

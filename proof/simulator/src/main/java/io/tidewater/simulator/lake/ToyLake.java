@@ -5,6 +5,7 @@ import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.Sorting;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.api.time.Futures;
@@ -20,11 +21,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Comparator;
-import java.util.stream.LongStream;
-import io.tidewater.api.table.Sorting;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +33,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -292,8 +292,11 @@ public final class ToyLake implements Lake {
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(
                                 ids -> {
-                                    List<Integer> order = orderOf(ids, table.rules().sorting());
-                                    long[] sorted = order.stream().mapToLong(row -> ids[row]).toArray();
+                                    List<Integer> order =
+                                            orderOf(ids, table.rules().sorting());
+                                    long[] sorted = order.stream()
+                                            .mapToLong(row -> ids[row])
+                                            .toArray();
                                     return new Compaction(
                                             table.schemaId(),
                                             before.files(),
@@ -354,13 +357,17 @@ public final class ToyLake implements Lake {
             return rows.toList();
         }
         Comparator<Integer> byId = Comparator.comparingLong(row -> ids[row]);
-        return rows.sorted(sorting.keys().getFirst().descending() ? byId.reversed() : byId).toList();
+        return rows.sorted(sorting.keys().getFirst().descending() ? byId.reversed() : byId)
+                .toList();
     }
 
     /** @param order for each of its rows, where that lay in the files that it replaces */
-    private record Compaction(int schemaId, List<String> replaced, List<Integer> order, Upload compacted) implements Rewrite {
+    private record Compaction(int schemaId, List<String> replaced, List<Integer> order, Upload compacted)
+            implements Rewrite {
         Stamps inItsOrder(Stamps before) {
-            long[] each = LongStream.generate(before.ofEachRow()::nextLong).limit(order.size()).toArray();
+            long[] each = LongStream.generate(before.ofEachRow()::nextLong)
+                    .limit(order.size())
+                    .toArray();
             var after = new Stamps.Builder();
             order.forEach(row -> after.add(each[row], 1));
             return after.build();

@@ -199,7 +199,12 @@ final class Workload {
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case LIST -> track(action, client, table, client.list());
             case ADD_COLUMN -> track(action, client, table, client.changeColumns(table));
-            case SORT -> track(action, client, table, client.sortBy(table, dice.pick(List.of(List.of("id"), List.of("id desc"), List.<String>of()))));
+            case SORT ->
+                track(
+                        action,
+                        client,
+                        table,
+                        client.sortBy(table, dice.pick(List.of(List.of("id"), List.of("id desc"), List.<String>of()))));
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");

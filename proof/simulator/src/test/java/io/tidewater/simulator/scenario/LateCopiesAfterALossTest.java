@@ -4,22 +4,22 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.BaseTable;
-import io.tidewater.simulator.world.StoreRequest;
-import java.util.concurrent.CompletableFuture;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,8 +128,9 @@ class LateCopiesAfterALossTest {
     }
 
     private static ErrorCode failureOf(Story story, CompletableFuture<?> call) {
-        return story.await(call.handle((_, failure) -> TidewaterException.from(Objects.requireNonNull(failure, "it succeeded"))
-                .code()));
+        return story.await(
+                call.handle((_, failure) -> TidewaterException.from(Objects.requireNonNull(failure, "it succeeded"))
+                        .code()));
     }
 
     private static Story newStory(int shards, int tablets) {
