@@ -189,6 +189,9 @@ final class HttpEdge extends SimpleChannelInboundHandler<HttpObject> {
                 }
             } catch (IOException | InterruptedException | CutOffException | RuntimeException noAnswer) {
                 if (channel.isOpen()) {
+                    if (noAnswer instanceof RuntimeException) {
+                        LOG.warn("An answer could not be sent: {}", noAnswer.toString());
+                    }
                     channel.close();
                 }
             }

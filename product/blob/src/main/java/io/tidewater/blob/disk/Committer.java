@@ -70,7 +70,7 @@ final class Committer implements AutoCloseable {
         }
         try {
             commitGroup(group);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             group.forEach(waiting -> waiting.allApplied().completeExceptionally(e));
         }
         synchronized (this) {
