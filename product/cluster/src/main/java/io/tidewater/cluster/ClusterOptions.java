@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param port node {@code i} listens on {@code port + i} and the blob service on {@code port + 99}; 0 picks free ports
  * @param nodeSettings for every node, by the keys of the flags of {@code tidewater node}
  * @param nodeCores confines each node to this many cores and 4 GiB a core; 0 leaves them the whole machine
- * @param blobCores the same for the blob service
+ * @param blobCores the same for the blob service, which may also use the cores that are left over
  * @param nodeJvmFlags added to each node's JVM, for a profiler or another collector
  * @param tls with tokens, and with TLS from clients to nodes, between nodes, and from nodes to the store
  * @param nodeBuild a built checkout or unpacked tarball whose nodes to run; absent for this build's

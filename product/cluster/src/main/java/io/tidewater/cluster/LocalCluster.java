@@ -68,8 +68,8 @@ public final class LocalCluster implements AutoCloseable {
         credentials = options.tls() ? new Credentials(options.dir().resolve("tls")) : null;
         var cores = Cores.ofThisProcess();
         List<String> blobCommand = Jvm.command(blobJvmFlags(), Services.class.getName(), List.of("blob"));
+        List<Integer> blobCpus = cores.take(options.blobCores());
         blob = new Member("blob", ports.getLast(), options.dir(), blobCommand, Map.of())
-                .pinTo(cores.take(options.blobCores()))
                 .set("profile", options.blobProfile());
         String endpoint = credentials == null ? blob.url() : serveTls(blob, credentials, ports);
         List<String> nodeCommand =
@@ -88,6 +88,10 @@ public final class LocalCluster implements AutoCloseable {
             nodes.add(node);
         }
         spareCpus = cores.spare();
+        if (!blobCpus.isEmpty()) {
+            // A real store has cores without end. A burst's clients are waiting by the time that its uploads come.
+            blob.pinTo(Stream.concat(blobCpus.stream(), spareCpus.stream()).toList());
+        }
     }
 
     /** Absolute, since the nodes run in the cluster's directory. */
@@ -193,7 +197,11 @@ public final class LocalCluster implements AutoCloseable {
                 .collect(Collectors.joining(","));
     }
 
-    /** How many cores the members are not confined to, or all of them if that leaves none. */
+    public boolean hasSpareCores() {
+        return !spareCpus.isEmpty();
+    }
+
+    /** How many cores were dealt to no member, or all of them if that leaves none. */
     public int spareCores() {
         return spareCpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : spareCpus.size();
     }

@@ -19,7 +19,7 @@ public record Monitor(Rig rig, Probe probe, List<Long> loadPids) {
         var samples = new ArrayList<Sample>();
         var load = new ProcessMeter();
         try (var loadFull = new Saturation(loadPids, rig.loadCores());
-                var blobFull = new Saturation(rig.blobPid().stream().boxed().toList(), rig.blobCores())) {
+                var blobFull = rig.watchBlobCores(loadPids)) {
             for (int second = 0; running.getAsBoolean(); second = (int) (clock.micros() / 1_000_000) + 1) {
                 clock.sleepUntil(second * 1_000_000L);
                 loadPids.forEach(load::read);

@@ -49,6 +49,7 @@ public final class OwnRig implements Rig {
     private final List<Member> founders;
     private final Pages pages;
     private final int buckets;
+    private final int machineCores = Runtime.getRuntime().availableProcessors();
     private final int blobCores;
     private final Faults faults;
 
@@ -57,8 +58,7 @@ public final class OwnRig implements Rig {
         this.plan = plan;
         this.cluster = new LocalCluster(options);
         cluster.blob().set("sync", "false");
-        int machine = Runtime.getRuntime().availableProcessors();
-        this.blobCores = options.blobCores() == 0 ? machine : Math.min(machine, options.blobCores());
+        this.blobCores = options.blobCores() == 0 ? machineCores : Math.min(machineCores, options.blobCores());
         this.probe = new Probe(cluster.httpOptions());
         this.blob = new BlobAdmin(URI.create(cluster.blob().url()), null);
         boolean proxied = plan.workload().faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.CUT_PEERS);
@@ -152,14 +152,19 @@ public final class OwnRig implements Rig {
         return cluster.spareCores();
     }
 
-    @Override
     public OptionalLong blobPid() {
         return cluster.blob().pid();
     }
 
     @Override
-    public int blobCores() {
-        return blobCores;
+    public Saturation watchBlobCores(List<Long> loadPids) {
+        var pids = new ArrayList<Long>();
+        blobPid().ifPresent(pids::add);
+        if (!cluster.hasSpareCores()) {
+            return new Saturation(pids, blobCores);
+        }
+        pids.addAll(loadPids);
+        return new Saturation(pids, Math.min(machineCores, blobCores + loadCores()));
     }
 
     @Override

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,13 +64,8 @@ public record RemoteRig(
     }
 
     @Override
-    public OptionalLong blobPid() {
-        return OptionalLong.empty();
-    }
-
-    @Override
-    public int blobCores() {
-        return 0;
+    public Saturation watchBlobCores(List<Long> loadPids) {
+        return new Saturation(List.of(), 0);
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.tidewater.client.http.HttpOptions;
 import io.tidewater.store.s3.S3Store;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster that a run loads: the bench's own, or one that it was pointed at. */
@@ -30,10 +29,8 @@ public interface Rig extends AutoCloseable {
     /** How many cores that leaves them. */
     int loadCores();
 
-    /** Absent unless the bench runs the blob service. */
-    OptionalLong blobPid();
-
-    int blobCores();
+    /** Watches the blob service's cores, on which those load processes may run too. Never full unless the bench runs the service. */
+    Saturation watchBlobCores(List<Long> loadPids);
 
     /** Carries out the workload's faults from now on. */
     void startFaults(RunClock clock);

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Adds up the time for which some processes had no cores to spare. A burst is too short for whole seconds to show it. */
-final class Saturation implements AutoCloseable {
+public final class Saturation implements AutoCloseable {
     private static final Duration STEP = Duration.ofMillis(100);
     private static final double FULL = 0.85;
 
