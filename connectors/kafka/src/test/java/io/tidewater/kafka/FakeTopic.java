@@ -18,6 +18,7 @@ final class FakeTopic implements TopicIds {
     String note = "";
     String cluster = "first";
     boolean known = true;
+    boolean outdated;
     private int incarnation = 1;
 
     void write(Object value) {
@@ -52,6 +53,6 @@ final class FakeTopic implements TopicIds {
 
     @Override
     public Map<String, Uuid> fetch(Set<String> topics) {
-        return known ? Map.of(partition.topic(), new Uuid(7, incarnation)) : Map.of();
+        return known ? Map.of(partition.topic(), new Uuid(7, outdated ? incarnation - 1 : incarnation)) : Map.of();
     }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.kafka;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +162,23 @@ class SinkTest {
         worker().catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(12));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Kafka's admin client may ask any broker", withExceptions = MultipleFailuresError.class)
+    void aNewTopicIsStoredOnceThoughABrokerStillGivesTheOldId() {
+        topic.writeIds(0, 2);
+        FakeWorker worker = worker().catchUp();
+        topic.makeAgain();
+        topic.writeIds(2, 6);
+
+        topic.outdated = true;
+        worker.catchUp();
+        topic.outdated = false;
+        worker.catchUp();
+
+        assertThat(ids(table)).containsAll(upTo(6));
+        assertSoftly(fault -> fault.assertThat(ids(table)).doesNotHaveDuplicates());
     }
 
     @Test
