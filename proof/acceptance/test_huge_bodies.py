@@ -55,6 +55,25 @@ def test_a_json_call_full_of_rows_is_refused(frail: FrailCluster) -> None:
     assert frail.nodes_are_alive()
 
 
+def test_a_small_node_stores_or_refuses_rows_that_decode_to_much_of_its_heap(frail: FrailCluster) -> None:
+    frail.heap_mib = 256
+    frail.urls = frail.urls[:1]
+    frail.start_nodes()
+    frail.run("table", "create", "hard.long", "--columns", "a long, b long, c long")
+    table = f"{frail.urls[0]}/v1/tables/hard.long"
+    line, too_many, enough = '{"a":1}\n', 4_600_000, 1_500_000
+
+    def append(rows: int) -> str:
+        return json.dumps(frail.call_owner([frail.first_append("hard.long", "jsonl", line.encode() * rows)]))
+
+    for store in (append, lambda rows: send(f"{table}/rows", line * rows)):
+        assert "limit_exceeded" in store(too_many)
+        assert str(enough) in store(enough)
+
+    assert "metadata_location" in send(f"{table}/checkpoint", "")
+    assert json.loads(send(f"{table}/stats", "", "GET"))["rows"] == 2 * enough
+
+
 def test_the_longest_list_of_columns_is_taken(frail: FrailCluster) -> None:
     frail.start_nodes()
     columns = ", ".join(f"{f'c{n}':_<255} timestamptz not null" for n in range(10_000))

@@ -14,5 +14,6 @@
 
 **Cost.** Such rows are decoded twice, the first time to count them.
 
-**Still open.** JSON Lines may decode to 128 MiB whatever the heap, and are then encoded into as much again. That ends the same node, as `test_known_bodies.py` shows, and so did 63 MiB of long strings sent in CBOR.
-A limit that followed the heap would make one node refuse what another takes, and was not tried.
+**Later.** JSON Lines could decode to 128 MiB whatever the heap, and were then encoded into as much again. That ended the same node, and a sender's retries would end the next.
+A node now decodes a batch or a post to a sixth of its heap at most, which changes nothing from 768 MiB on. A small node may thus refuse what a larger one takes, and says so.
+Shrinking only the encoder's buffer would not do, since the columns alone can fill such a heap as they double. The test is in `test_huge_bodies.py`. In one run each, as CBOR and as a post, the same node also refused 63 and 40 MiB of long strings, and stored 30.

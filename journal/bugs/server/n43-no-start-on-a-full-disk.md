@@ -12,3 +12,4 @@ has is still refused. An `Error` at start closes what was opened, and the node e
 
 **Left.** A node needs a few megabytes in the JVM's temporary folder. If that is full it exits and says so, so the script's `--tmp` form still
 shows a node that does not start. Shipping the libraries unpacked would tie the package to one platform.
+Unpacking Zstandard alone into the node's own folder was weighed too. The node would then start without epoll and BoringSSL, which also unpack there, and be slow in silence.

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns an append into a record whose rows can never fail a merge (rule R2). Thread-safe. */
 public final class RowChecker {
 
+    /** Columns double as they grow, and are then encoded beside the text that they came from. A small heap cannot hold the stated limit so often. */
+    public static final int MOST_DECODED_BYTES =
+            (int) Math.min(Limits.MAX_DECOMPRESSED_BYTES, Runtime.getRuntime().maxMemory() / 6);
+
     /** Arrow and JSON Lines may grow this much while they are checked on any thread. Others wait for a turn. */
     private static final int USUAL_GROWTH = 8;
 
@@ -59,9 +63,9 @@ public final class RowChecker {
                 : null;
     }
 
-    /** Lets the rows grow to the stated limit, which can take a few hundred megabytes and a second. */
+    /** Lets the rows grow to {@link #MOST_DECODED_BYTES}, which can take a few hundred megabytes and a second. */
     public LogRecord.Append checkInFull(Call.Append call, List<Schema> tableSchemas) {
-        return check(call, refOf(call), tableSchemas, Limits.MAX_DECOMPRESSED_BYTES);
+        return check(call, refOf(call), tableSchemas, MOST_DECODED_BYTES);
     }
 
     public static TabletRef refOf(Call.Append call) {

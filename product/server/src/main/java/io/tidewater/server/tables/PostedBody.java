@@ -1,6 +1,5 @@
 package io.tidewater.server.tables;
 
-import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
@@ -8,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.connection.Poster;
+import io.tidewater.core.rows.RowChecker;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.formats.WholeInput;
 import io.tidewater.server.http.Exchange;
@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /** Turns a post's body into a batch, within the node's memory for decoding. */
 record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Executor bulk) implements Poster.Body {
-    /** Rows seldom take more than this many times their text. Those that do are read again, with room for the stated limit. */
+    /** Rows seldom take more than this many times their text. Those that do are read again, with all the room there is. */
     private static final int USUAL_GROWTH = 8;
 
     private static final int LEAST_ALLOWANCE_BYTES = 256 << 10;
@@ -49,8 +49,8 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
     private CompletableFuture<byte[]> encode(Schema schema) {
         return encode(schema, usualBytes())
                 .exceptionallyCompose(failure ->
-                        has(failure, ErrorCode.LIMIT_EXCEEDED) && usualBytes() < Limits.MAX_DECOMPRESSED_BYTES
-                                ? encode(schema, Limits.MAX_DECOMPRESSED_BYTES)
+                        has(failure, ErrorCode.LIMIT_EXCEEDED) && usualBytes() < RowChecker.MOST_DECODED_BYTES
+                                ? encode(schema, RowChecker.MOST_DECODED_BYTES)
                                 : Futures.failed(failure));
     }
 
@@ -77,7 +77,7 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
 
     private int usualBytes() {
         return (int) Math.min(
-                Limits.MAX_DECOMPRESSED_BYTES, LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * input.plainBytes());
+                RowChecker.MOST_DECODED_BYTES, LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * input.plainBytes());
     }
 
     private static boolean has(Throwable failure, ErrorCode code) {
