@@ -371,9 +371,10 @@ public final class ShardLog {
     }
 
     /**
-     * How long until the waiting records should be sent, or nothing if an earlier object must count first. The gathering time
-     * runs from the last send, so a quiet shard writes at once and a busy one at a fixed rate. A write goes beside another only
-     * if it is full or that one is late, which keeps within that rate. A fence never does, so a stored split is no stray.
+     * How long until the waiting records should be sent, or nothing if an earlier object must count first. A log writes once
+     * between two beats, so a quiet one writes at once, and all busy ones together. Their threads then wake once for all, and sockets
+     * need be read only shortly before (journal/decisions/speed/one-beat.md). A write goes beside another only if it is full or that one is
+     * late, which keeps within that rate. A fence never does, so a stored split is no stray.
      */
     private OptionalLong nanosToNextSend() {
         if (next() == null || segment.isLeaving() || sending.size() >= (isFenceNext() ? 1 : MOST_IN_FLIGHT)) {
@@ -427,7 +428,7 @@ public final class ShardLog {
 
     private void send(Batch batch) {
         sentNanos = env.loop().nanoTime();
-        nextSendNanos = sentNanos + gather.get().toNanos();
+        nextSendNanos = sentNanos + env.loop().nanosToBeat(gather.get());
         List<LogRecord> records = batch.entries().stream()
                 .map(Entry::record)
                 .filter(Objects::nonNull)

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param workers passes that may read and encode at once, in the whole cluster; 0 grows with the cluster
  * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
- * @param gather the least time between a shard's log writes, unless a checkpoint or a read is waiting
+ * @param gather the time between a busy shard's log writes, unless a checkpoint or a read is waiting
  * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the heir
  * @param mergeAge the longest that a row waits for a background pass
  * @param mergesPerVersion a base table that nobody asks for is published after this many merges, or merge ages
@@ -106,7 +106,7 @@ public record Settings(
         private int workers;
         private int shards = 12;
         private int shardsPerNode = 4;
-        private Duration gather = Duration.ofMillis(100);
+        private Duration gather = Duration.ofMillis(125);
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
         private int mergesPerVersion = 1;

@@ -37,7 +37,7 @@ final class ProtocolOptions {
                     Kind.DURATION,
                     Settings::gather,
                     Settings.Builder::gather,
-                    "The least time between a shard's log writes. Longer saves store requests, and shorter acknowledges sooner."),
+                    "The time between a busy shard's log writes. Longer saves store requests, and shorter acknowledges sooner."),
             tunable(
                     "pack-interval",
                     Kind.DURATION,

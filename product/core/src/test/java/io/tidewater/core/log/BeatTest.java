@@ -1,0 +1,70 @@
+package io.tidewater.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.ManualLoop;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.RetryingStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a log writes, on a store that answers at once. */
+class BeatTest {
+    private static final ShardId SHARD = ShardId.root(0, 1);
+
+    private final ManualLoop loop = new ManualLoop();
+    private final List<Long> writtenAtMillis = new ArrayList<>();
+    private ShardLog log;
+
+    @BeforeEach
+    void claim() {
+        var bucket = new MemoryBucket();
+        var manifest = new Manifest(Snapshot.empty(SHARD));
+        var claim = new LogObject(SHARD.name(), 1, 1, 0, List.of(new LogRecord.Claim("http://node", "owner")));
+        bucket.put(Keys.log(SHARD, 1), claim.encode());
+        manifest.apply(claim);
+        var env = new Environment(loop, loop, loop, loop, 1, new RetryingStore(bucket, loop), null, null, null, null);
+        log = new ShardLog(manifest, env, new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
+        log.onApplied(() -> writtenAtMillis.add(loop.millis));
+    }
+
+    @Test
+    void aBusyLogWritesOnTheBeatWheneverItBegan() {
+        submitAt(ShardLog.Pace.GATHER, 37, 40, 90, 110, 250);
+
+        assertThat(writtenAtMillis).containsExactly(37L, 100L, 200L, 300L);
+    }
+
+    @Test
+    void aQuietLogWritesAtOnce() {
+        submitAt(ShardLog.Pace.GATHER, 37, 160, 455);
+
+        assertThat(writtenAtMillis).containsExactly(37L, 160L, 455L);
+    }
+
+    @Test
+    void anUrgentRecordWaitsForNoBeat() {
+        submitAt(ShardLog.Pace.NOW, 37, 40, 90);
+
+        assertThat(writtenAtMillis).containsExactly(37L, 40L, 90L);
+    }
+
+    private void submitAt(ShardLog.Pace pace, long... times) {
+        for (long millis : times) {
+            loop.advance(millis - loop.millis);
+            log.barrier(pace);
+        }
+        loop.advance(1000);
+    }
+}
