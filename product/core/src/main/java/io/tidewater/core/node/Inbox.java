@@ -22,6 +22,8 @@ final class Inbox {
     /** Timers and stored log objects get their turn between the parts of a flood. */
     private static final int MOST_IN_A_TURN = 256;
 
+    private static final int MOST_FETCHED = 16 * MOST_IN_A_TURN;
+
     private final Scheduler loop;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean dueNow = new AtomicBoolean();
@@ -53,9 +55,17 @@ final class Inbox {
         return () -> runSoon(task);
     }
 
-    /** Runs what is waiting. On the loop. */
-    void drain() {
-        for (int i = 0; i < MOST_IN_A_TURN; i++) {
+    /** Runs what is waiting, for a log that is about to write. What it left would miss that write. On the loop. */
+    void fetch() {
+        drain(MOST_FETCHED);
+    }
+
+    private void drain() {
+        drain(MOST_IN_A_TURN);
+    }
+
+    private void drain(int most) {
+        for (int i = 0; i < most; i++) {
             Runnable task = tasks.poll();
             if (task == null) {
                 return;

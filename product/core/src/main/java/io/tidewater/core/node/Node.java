@@ -103,7 +103,7 @@ public final class Node {
                 counters,
                 router,
                 new Stalls(env.loop()),
-                inbox::drain,
+                inbox::fetch,
                 relaying.waits().limitedNamespaces());
     }
 

@@ -52,6 +52,16 @@ class InboxTest {
         assertAllTakenInOrder();
     }
 
+    @Test
+    void aLogFetchesAllThatACrowdHasBrought() {
+        crowd();
+        append(1000);
+
+        inbox.fetch();
+
+        assertAllTakenInOrder();
+    }
+
     private void crowd() {
         for (int i = 0; i < 200; i++) {
             append(5);
