@@ -29,13 +29,10 @@ final class Link implements Dialer.Receiver {
     private static final long SPARE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /**
-     * A write to a socket costs more than the rest of relaying an append, which then waits for its log's next write anyway. So a
-     * busy relay leaves up to this long between its writes. If the nodes' clocks differ, that is the most which an append can lose.
+     * A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. So a relay
+     * leaves this long between its writes. A crowded node polls more rarely, and writes what each poll has brought.
      */
-    private static final long GATHERING_NANOS = TimeUnit.MILLISECONDS.toNanos(36);
-
-    /** Nothing gathers this close to the owner's write: both ends poll every 8 ms, and the owner has to check the rows. */
-    private static final long LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(26);
+    private static final Duration GATHERING = Duration.ofMillis(3);
 
     private static final int CROWD = 8;
 
@@ -340,16 +337,13 @@ final class Link implements Dialer.Receiver {
         if (flushDue) {
             return;
         }
-        boolean crowded = frame instanceof Frame.Append && unanswered.size() >= CROWD;
+        boolean crowded = frame instanceof Frame.Append && unanswered.size() >= CROWD && links.belongToNode();
         if (crowded && gathering) {
             return;
         }
-        long waitNanos = crowded
-                ? Math.min(flushedNanos + GATHERING_NANOS - links.loop.nanoTime(), links.nanosToBeat() - LEAD_NANOS)
-                : 0;
-        if (waitNanos > 0) {
+        if (crowded && links.loop.nanoTime() - flushedNanos < GATHERING.toNanos()) {
             gathering = true;
-            links.loop.schedule(Duration.ofNanos(waitNanos), () -> {
+            links.loop.schedule(GATHERING, () -> {
                 gathering = false;
                 flush();
             });

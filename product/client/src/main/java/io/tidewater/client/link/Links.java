@@ -31,7 +31,6 @@ public final class Links implements Lanes, AutoCloseable {
     private final Lineage lineage = new Lineage(this);
     private final Rebuffs rebuffs = new Rebuffs();
     private volatile Admission admission = lineage;
-    private Duration beat = Duration.ZERO;
     private long tickDueNanos;
     private boolean ticking;
     private boolean closed;
@@ -57,16 +56,6 @@ public final class Links implements Lanes, AutoCloseable {
             }
         });
         return all;
-    }
-
-    @Override
-    public void deliverBefore(Duration period) {
-        beat = period;
-    }
-
-    /** When the owners' logs next write. Zero if these are not a relay's connections. */
-    long nanosToBeat() {
-        return loop.nanosToBeat(beat);
     }
 
     @Override

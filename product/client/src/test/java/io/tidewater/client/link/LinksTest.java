@@ -31,10 +31,9 @@ class LinksTest {
             },
             clock);
 
-    private final class Socket implements Pipe {
+    private static final class Socket implements Pipe {
         final Dialer.Receiver receiver;
         final List<Frame> sent = new ArrayList<>();
-        final List<Long> flushedAtMillis = new ArrayList<>();
 
         Socket(Dialer.Receiver receiver) {
             this.receiver = receiver;
@@ -58,33 +57,10 @@ class LinksTest {
         }
 
         @Override
-        public void flush() {
-            flushedAtMillis.add(clock.wallMillis());
-        }
+        public void flush() {}
 
         @Override
         public void close() {}
-    }
-
-    @Test
-    void aBusyRelayGathersAppendsExceptJustBeforeTheOwnersWrite() {
-        links.deliverBefore(Duration.ofMillis(120));
-
-        assertThat(flushesOfAnAppendEveryTenMillisecondsFrom(120))
-                .containsExactly(146L, 182L, 214L, 220L, 230L);
-    }
-
-    @Test
-    void aJobGathersNothing() {
-        assertThat(flushesOfAnAppendEveryTenMillisecondsFrom(120)).hasSize(12);
-    }
-
-    private List<Long> flushesOfAnAppendEveryTenMillisecondsFrom(long millis) {
-        while (clock.wallMillis() < 2 * millis) {
-            append("job", 1);
-            clock.runFor(Duration.ofMillis(10));
-        }
-        return socket().flushedAtMillis.stream().filter(at -> at >= millis).toList();
     }
 
     @Test

@@ -5,7 +5,6 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.client.routing.Admission;
 import io.tidewater.client.routing.Lanes;
 import io.tidewater.client.routing.Transport;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +15,12 @@ public final class Relaying {
     final RouteFeed routes;
     private final Transport peers;
     private final Admission admission;
-    private final Duration beat;
     private final PeerWaits waits = new PeerWaits();
 
     /** The successors that former owners have named, newest first. They hold until this node's own routes next change. */
     private final List<Route> hints = new CopyOnWriteArrayList<>();
 
-    /** @param beat how often a busy log is written */
-    public Relaying(String address, RouteFeed routes, Transport peers, Admission admission, Duration beat) {
-        this.beat = beat;
+    public Relaying(String address, RouteFeed routes, Transport peers, Admission admission) {
         this.address = address;
         this.routes = routes;
         this.peers = peers;
@@ -35,7 +31,6 @@ public final class Relaying {
     /** The relay of one socket thread. Its appends stay on that thread, on which {@code lanes} must run. */
     public Relay on(Scheduler loop, Lanes lanes) {
         lanes.admitBy(admission);
-        lanes.deliverBefore(beat);
         return new Relay(this, loop, lanes, peers);
     }
 

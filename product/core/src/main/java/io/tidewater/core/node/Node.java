@@ -87,7 +87,7 @@ public final class Node {
         this.peers = new PeerTransport(address, env, membership, this::handleOwn);
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
-        this.relaying = new Relaying(address, routes, env.transport(), membership.handshake(), settings.gather());
+        this.relaying = new Relaying(address, routes, env.transport(), membership.handshake());
         this.trials = new Trials(env.store(), env.loop());
         routes.subscribe(() -> router.learn(routes.current()));
         env.transport().watch((_, health) -> {

@@ -2,7 +2,6 @@ package io.tidewater.client.routing;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -11,9 +10,6 @@ import java.util.function.Consumer;
  * is sent once, and failing or cancelling its {@code reply} gives it up.
  */
 public interface Lanes extends Transport {
-    /** Says how often busy owners write their logs, so that appends can gather here while they would only wait there. */
-    void deliverBefore(Duration beat);
-
     void send(String address, Call.Append append, CompletableFuture<Reply> reply);
 
     /**
