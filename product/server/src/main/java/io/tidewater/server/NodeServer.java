@@ -218,7 +218,7 @@ public final class NodeServer implements AutoCloseable {
                 port,
                 loop -> node.relaying().on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
         endpoints.add(connect.endpoint());
-        listener.paceBy(connect::unansweredCalls);
+        listener.paceBy(connect::unansweredCalls, settings.protocol().gather());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(
                 settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));

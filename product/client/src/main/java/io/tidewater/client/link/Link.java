@@ -8,7 +8,6 @@ import io.tidewater.client.routing.Transport;
 import io.tidewater.client.routing.Transport.Health;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,14 +26,6 @@ final class Link implements Dialer.Receiver {
     private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPLACE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long SPARE_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-    /**
-     * A write to a socket costs more than the rest of relaying an append, which then waits 100 ms for its log anyway. So a relay
-     * leaves this long between its writes. A crowded node polls more rarely, and writes what each poll has brought.
-     */
-    private static final Duration GATHERING = Duration.ofMillis(3);
-
-    private static final int CROWD = 8;
 
     /** Behind more rows than this, a late ping may show only that the client's own link is narrow. */
     private static final int FEW_BYTES = 256 << 10;
@@ -63,18 +54,15 @@ final class Link implements Dialer.Receiver {
     private boolean accepted;
     private boolean pingIsTelling;
     private long usedNanos;
-    private long flushedNanos;
     private boolean slow;
     private boolean silent;
     private boolean flushDue;
-    private boolean gathering;
     private boolean closed;
 
     Link(Links links, String address, Dialer dialer) {
         this.links = links;
         this.address = address;
         this.pingNanos = links.loop.nanoTime();
-        this.flushedNanos = pingNanos;
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
         this.heardNanos = pingNanos + SILENT_NANOS;
         this.pipe = dialer.dial(Transport.addressOf(address), this);
@@ -331,34 +319,16 @@ final class Link implements Dialer.Receiver {
         }
     }
 
-    /** The frames of one turn of the loop leave together. A relay gathers appends for longer, once it has many. */
+    /** The frames of one turn of the loop leave together. At a crowded relay, those are all that one poll has brought. */
     private void write(Frame frame) {
         pipe.write(frame);
-        if (flushDue) {
-            return;
-        }
-        boolean crowded = frame instanceof Frame.Append && unanswered.size() >= CROWD && links.belongToNode();
-        if (crowded && gathering) {
-            return;
-        }
-        if (crowded && links.loop.nanoTime() - flushedNanos < GATHERING.toNanos()) {
-            gathering = true;
-            links.loop.schedule(GATHERING, () -> {
-                gathering = false;
-                flush();
-            });
-        } else {
+        if (!flushDue) {
             flushDue = true;
             links.loop.execute(() -> {
                 flushDue = false;
-                flush();
+                pipe.flush();
             });
         }
-    }
-
-    private void flush() {
-        flushedNanos = links.loop.nanoTime();
-        pipe.flush();
     }
 
     private void report(Health health) {

@@ -65,7 +65,7 @@ public final class HttpListener implements AutoCloseable {
     private final List<Executor> queues = new CopyOnWriteArrayList<>();
     private @Nullable PortTls encryption;
     private volatile @Nullable Dispatch dispatch;
-    private volatile LongSupplier upgradedCalls = () -> 0;
+    private volatile PacedPolling.Load load = new PacedPolling.Load(this::callsUnderWay, Duration.ZERO);
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain requests, and keeps TLS clients waiting. */
     public HttpListener(
@@ -78,7 +78,7 @@ public final class HttpListener implements AutoCloseable {
             whileStarting.put(dialect.pathPrefix(), dialect.refusal().apply(STARTING));
         }
         whileStarting.put("", Endpoint.plainRefusal(STARTING));
-        transport = new PortTransport(connections, this::equip, this::callsUnderWay);
+        transport = new PortTransport(connections, this::equip, () -> load);
         vertx = Vertx.builder()
                 .withTransport(transport)
                 .with(new VertxOptions()
@@ -197,14 +197,14 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
-    /** Names what counts the calls on upgraded connections, for {@link PacedPolling}. */
-    public void paceBy(LongSupplier calls) {
-        upgradedCalls = calls;
+    /** Names what counts the calls on upgraded connections, and how often busy logs are written, for {@link PacedPolling}. */
+    public void paceBy(LongSupplier upgradedCalls, Duration beat) {
+        load = new PacedPolling.Load(() -> Math.max(callsUnderWay(), upgradedCalls.getAsLong()), beat);
     }
 
     private long callsUnderWay() {
         Dispatch ready = dispatch;
-        return ready == null ? 0 : Math.max(ready.callsUnderWay(), upgradedCalls.getAsLong());
+        return ready == null ? 0 : ready.callsUnderWay();
     }
 
     private void equip(Channel accepted) {

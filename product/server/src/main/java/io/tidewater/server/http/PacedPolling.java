@@ -4,49 +4,94 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.tidewater.api.time.Scheduler;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has an event loop of a crowded node look at its sockets at intervals, and not be woken for each message. Waking with
- * cold caches costs about as much as serving an append, which then waits for its log object anyway. A task, such as a
- * reply to send, ends the pause. See journal/decisions/speed/steady-cpu.md.
+ * Has an event loop of a crowded node look at its sockets at intervals, and not be woken for each message. A poll with cold
+ * caches costs as much as several appends, which then wait for their logs' next write anyway. So polls are close together only
+ * just before that. A task, such as a reply to send, runs at once. See journal/decisions/speed/one-beat.md.
  */
 final class PacedPolling implements IoHandler {
-    private static final long INTERVAL_NANOS = 8_000_000;
+    private static final long STEP_NANOS = 8_000_000;
+
+    /** A relay also hears of acknowledgements only by polling, and a node of pings. */
+    private static final int MOST_STEPS = 3;
+
+    /** The last poll before a write leaves this long for checking rows. */
+    private static final long LEAD_MILLIS = 5;
 
     /** About 1,500 appends a second. A few clients that make one call after another are never held up. */
     private static final int CROWD = 200;
 
+    /** A poll reads only so much of each socket, so rare ones would throttle a crowd that comes through a few. */
+    private static final double MANY_SOCKETS = 3;
+
+    /** A new connection has several round trips to make, and those of a burst take longer. */
+    private static final long HASTE_FOR_EACH_NANOS = 100_000_000;
+
+    private static final long MOST_HASTE_NANOS = 2_000_000_000;
+
+    /** @param beat how often busy logs are written */
+    record Load(LongSupplier callsUnderWay, Duration beat) {}
+
     private final IoHandler sockets;
-    private final LongSupplier callsUnderWay;
+    private final Supplier<Load> load;
     private final LongSupplier nanoTime;
+    private final LongSupplier wallMillis;
     private final LongConsumer parkNanos;
     private volatile @Nullable Thread loop;
     private long dueNanos;
+    private long hasteEndsNanos;
+    private double socketsAPoll;
 
-    PacedPolling(IoHandler sockets, LongSupplier callsUnderWay) {
-        this(sockets, callsUnderWay, System::nanoTime, LockSupport::parkNanos);
+    PacedPolling(IoHandler sockets, Supplier<Load> load) {
+        this(sockets, load, System::nanoTime, System::currentTimeMillis, LockSupport::parkNanos);
     }
 
-    PacedPolling(IoHandler sockets, LongSupplier callsUnderWay, LongSupplier nanoTime, LongConsumer parkNanos) {
+    PacedPolling(
+            IoHandler sockets,
+            Supplier<Load> load,
+            LongSupplier nanoTime,
+            LongSupplier wallMillis,
+            LongConsumer parkNanos) {
         this.sockets = sockets;
-        this.callsUnderWay = callsUnderWay;
+        this.load = load;
         this.nanoTime = nanoTime;
+        this.wallMillis = wallMillis;
         this.parkNanos = parkNanos;
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        if (context.canBlock() && callsUnderWay.getAsLong() >= CROWD) {
-            parkNanos.accept(dueNanos - nanoTime.getAsLong());
+        if (load.get().callsUnderWay().getAsLong() >= CROWD) {
+            if (context.canBlock()) {
+                parkNanos.accept(dueNanos - nanoTime.getAsLong());
+            }
+            if (dueNanos - nanoTime.getAsLong() > 0) {
+                return 0;
+            }
         }
-        // Each loop has its own beat. On a shared one, what a relay sends would always just miss its owner's poll.
         long now = nanoTime.getAsLong();
-        dueNanos = now + INTERVAL_NANOS - Math.floorMod(now - dueNanos, INTERVAL_NANOS);
-        return sockets.run(context);
+        dueNanos = now
+                + (socketsAPoll >= MANY_SOCKETS && now - hasteEndsNanos >= 0
+                        ? pauseByTheBeat()
+                        : STEP_NANOS - Math.floorMod(now - dueNanos, STEP_NANOS));
+        int served = sockets.run(context);
+        socketsAPoll += (served - socketsAPoll) / 16;
+        return served;
+    }
+
+    /** About a quarter of the time to the last poll before the next write, counted back from there in whole steps. */
+    private long pauseByTheBeat() {
+        long left = Scheduler.nanosToBeat(load.get().beat(), wallMillis.getAsLong() + LEAD_MILLIS);
+        long steps = (left + STEP_NANOS / 2) / STEP_NANOS;
+        return left - (steps - Math.clamp(Math.ceilDiv(steps, 4), 1, MOST_STEPS)) * STEP_NANOS;
     }
 
     @Override
@@ -59,6 +104,7 @@ final class PacedPolling implements IoHandler {
     public void initialize() {
         loop = Thread.currentThread();
         dueNanos = nanoTime.getAsLong();
+        hasteEndsNanos = dueNanos;
         sockets.initialize();
     }
 
@@ -74,6 +120,9 @@ final class PacedPolling implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
+        long now = nanoTime.getAsLong();
+        hasteEndsNanos = now + Math.min(Math.max(0, hasteEndsNanos - now) + HASTE_FOR_EACH_NANOS, MOST_HASTE_NANOS);
+        dueNanos = now + Math.min(dueNanos - now, STEP_NANOS);
         return sockets.register(handle);
     }
 

@@ -13,7 +13,7 @@ import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Epoll where there is one, and otherwise NIO, with hooks on accepting and on polling, which Vert.x's options lack. */
@@ -21,11 +21,11 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     private final Transport base;
     private final Connections connections;
     private final Consumer<Channel> equip;
-    private final LongSupplier callsUnderWay;
+    private final Supplier<PacedPolling.Load> load;
 
     /** {@code equip} sees each accepted connection before Vert.x does. */
-    PortTransport(Connections connections, Consumer<Channel> equip, LongSupplier callsUnderWay) {
-        this.callsUnderWay = callsUnderWay;
+    PortTransport(Connections connections, Consumer<Channel> equip, Supplier<PacedPolling.Load> load) {
+        this.load = load;
         this.equip = equip;
         var preferred = io.vertx.core.transport.Transport.nativeTransport();
         this.base = (preferred != null && preferred.available() ? preferred : NIO).implementation();
@@ -41,7 +41,7 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     @Override
     public EventLoopGroup eventLoopGroup(int type, int threads, ThreadFactory factory, int ioRatio) {
         IoHandlerFactory plain = ioHandlerFactory();
-        IoHandlerFactory paced = executor -> new PacedPolling(plain.newHandler(executor), callsUnderWay);
+        IoHandlerFactory paced = executor -> new PacedPolling(plain.newHandler(executor), load);
         return new MultiThreadIoEventLoopGroup(threads, factory, type == IO_EVENT_LOOP_GROUP ? paced : plain);
     }
 

@@ -6,6 +6,7 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -16,8 +17,9 @@ class PacedPollingTest {
     private final List<Long> polledAtMicros = new ArrayList<>();
     private long nowNanos;
     private int requestsUnderWay;
-    private final PacedPolling polling = new PacedPolling(
-            new Sockets(), () -> requestsUnderWay, () -> nowNanos, nanos -> nowNanos += Math.max(0, nanos));
+    private int readySockets = 1;
+    private final PacedPolling.Load load = new PacedPolling.Load(() -> requestsUnderWay, Duration.ofMillis(125));
+    private final PacedPolling polling = new PacedPolling(new Sockets(), () -> load, () -> nowNanos, () -> nowNanos / 1_000_000, nanos -> nowNanos += Math.max(0, nanos));
 
     @BeforeEach
     void start() {
@@ -38,6 +40,41 @@ class PacedPollingTest {
     }
 
     @Test
+    void manyClientsArePolledRarelyUntilJustBeforeTheLogsAreWritten() {
+        requestsUnderWay = 200;
+        readySockets = 10;
+
+        assertThat(millisOfPollsIn(1000, 1125)).containsExactly(1016L, 1040L, 1064L, 1080L, 1096L, 1104L, 1112L, 1120L);
+    }
+
+    @Test
+    void aCrowdThatComesThroughOneSocketIsPolledOften() {
+        requestsUnderWay = 200;
+
+        assertThat(millisOfPollsIn(1000, 1120)).hasSize(15);
+    }
+
+    @Test
+    void soAreManyClientsWhileNewOnesConnect() throws Exception {
+        requestsUnderWay = 200;
+        readySockets = 10;
+        millisOfPollsIn(0, 990);
+
+        polling.register(null);
+        polling.register(null);
+
+        assertThat(millisOfPollsIn(1000, 1120)).hasSize(15);
+        assertThat(millisOfPollsIn(1375, 1500)).hasSize(8);
+    }
+
+    private List<Long> millisOfPollsIn(long from, long to) {
+        while (nowNanos < to * 1_000_000) {
+            pollAfterWork(100, true);
+        }
+        return polledAtMicros.stream().map(micros -> micros / 1000).filter(at -> at >= from && at < to).toList();
+    }
+
+    @Test
     void aFewClientsAreNeverHeldUp() {
         requestsUnderWay = 199;
         pollAfterWork(100, true);
@@ -50,15 +87,20 @@ class PacedPollingTest {
     void aLoopWithAnswersToSendDoesNotPause() {
         requestsUnderWay = 5000;
         pollAfterWork(100, false);
+        assertThat(nowNanos).isEqualTo(100_000);
 
-        assertThat(polledAtMicros).containsExactly(100L);
+        pollAfterWork(8000, false);
+
+        assertThat(polledAtMicros).containsExactly(8100L);
     }
 
     @Test
-    void aTaskEndsThePause() {
+    void aTaskEndsThePauseAndBringsNoPollForward() {
         // This pause would last for ever.
-        var paused = new PacedPolling(new Sockets(), () -> 5000, () -> 0, _ -> LockSupport.park());
+        var paused = new PacedPolling(new Sockets(), () -> load, () -> 0, () -> 0, _ -> LockSupport.park());
         paused.initialize();
+        paused.run(new Loop(true));
+        requestsUnderWay = 5000;
         Thread.ofVirtual().start(paused::wakeup);
         paused.run(new Loop(true));
 
@@ -86,12 +128,12 @@ class PacedPollingTest {
         @Override
         public int run(IoHandlerContext context) {
             polledAtMicros.add(nowNanos / 1000);
-            return 0;
+            return readySockets;
         }
 
         @Override
         public IoRegistration register(IoHandle handle) {
-            throw new UnsupportedOperationException();
+            return null;
         }
 
         @Override
