@@ -42,6 +42,7 @@ public final class TrueHistory {
 
     /** By shard, the epoch at which it carried on after the last accepted loss. */
     private final Map<String, Long> repairedEpochs = new HashMap<>();
+    private boolean woundBack;
 
     /** An object that has just extended a shard's history, and what each of its records came to. */
     record Extension(List<LogRecord> records, List<Outcome> outcomes) {}
@@ -145,6 +146,15 @@ public final class TrueHistory {
 
     public @Nullable Tablet tablet(TableName table, int tablet) {
         return manifestOf(table, tablet).named(table, tablet);
+    }
+
+    /** A test has wound the store back. What is missing from now on is no fault of a write that was in flight. */
+    public void windBack() {
+        woundBack = true;
+    }
+
+    boolean isWoundBack() {
+        return woundBack;
     }
 
     /** Whether, since that step, the process has extended the log that holds this position of the hash space. */
@@ -277,7 +287,7 @@ public final class TrueHistory {
     /** Fails unless a node that started now could replay each of the shards that descend from this one. */
     void checkRecoverable(ShardId changed) {
         for (ShardId shard : map.shards()) {
-            if (changed.contains(shard.start())) {
+            if (!woundBack && changed.contains(shard.start())) {
                 checkReplayOf(shard);
             }
         }

@@ -179,6 +179,7 @@ class WokenChildTest {
         story.pass(1);
         bucket.delete(List.copyOf(story.cluster.store().objects().keySet()));
         backup.forEach(bucket::put);
+        story.cluster.auditors().history().windBack();
     }
 
     private void assertTakesNoRowOnWaking(Fate fate) {
