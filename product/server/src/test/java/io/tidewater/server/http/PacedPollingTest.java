@@ -19,7 +19,12 @@ class PacedPollingTest {
     private int requestsUnderWay;
     private int readySockets = 1;
     private final PacedPolling.Load load = new PacedPolling.Load(() -> requestsUnderWay, Duration.ofMillis(125));
-    private final PacedPolling polling = new PacedPolling(new Sockets(), () -> load, () -> nowNanos, () -> nowNanos / 1_000_000, nanos -> nowNanos += Math.max(0, nanos));
+    private final PacedPolling polling = new PacedPolling(
+            new Sockets(),
+            () -> load,
+            () -> nowNanos,
+            () -> nowNanos / 1_000_000,
+            nanos -> nowNanos += Math.max(0, nanos));
 
     @BeforeEach
     void start() {
@@ -71,7 +76,10 @@ class PacedPollingTest {
         while (nowNanos < to * 1_000_000) {
             pollAfterWork(100, true);
         }
-        return polledAtMicros.stream().map(micros -> micros / 1000).filter(at -> at >= from && at < to).toList();
+        return polledAtMicros.stream()
+                .map(micros -> micros / 1000)
+                .filter(at -> at >= from && at < to)
+                .toList();
     }
 
     @Test

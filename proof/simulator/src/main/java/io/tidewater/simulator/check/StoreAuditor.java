@@ -163,9 +163,13 @@ final class StoreAuditor implements SimulatedStore.Observer {
             keys.add(staged.listKey());
             archive.filesOf(staged).forEach(file -> keys.add(file.key()));
         }
-        keys.stream().filter(key -> !objects.containsKey(key) && !history.isWoundBack()).findAny().ifPresent(key -> {
-            throw Promise.AcknowledgedRowsAppearOnce.broken(name + " needs " + key + ", which is not in the store");
-        });
+        keys.stream()
+                .filter(key -> !objects.containsKey(key) && !history.isWoundBack())
+                .findAny()
+                .ifPresent(key -> {
+                    throw Promise.AcknowledgedRowsAppearOnce.broken(
+                            name + " needs " + key + ", which is not in the store");
+                });
         keysInUse.put(name, keys);
         return version.withRemoved(
                 LongStream.concat(ids, Arrays.stream(archive.idsIn(files))).toArray());

@@ -42,6 +42,7 @@ public final class TrueHistory {
 
     /** By shard, the epoch at which it carried on after the last accepted loss. */
     private final Map<String, Long> repairedEpochs = new HashMap<>();
+
     private boolean woundBack;
 
     /** An object that has just extended a shard's history, and what each of its records came to. */

@@ -1,0 +1,1 @@
+# All logs write on one beat, and sockets are read just before it
