@@ -21,7 +21,13 @@
       <artifactId>tidewater-client</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Only the jars that are compiled against. With its own dependencies, Spark would be 300 MB. -->
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-api-java-bridge</artifactId>
+      <version>2.2.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <!-- Only those of Spark's jars that are compiled against, since all its dependencies would be 300 MB. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>

@@ -184,6 +184,13 @@ clicks = spark.readStream.schema("url string, id long").option("maxFilesPerTrigg
     with pytest.raises(Exception, match="at epoch 6, but web.clicks has its rows up to epoch 7"):
         resume("commits/7", "offsets/7", "commits/6")
 
+    # As if the table had been restored from a backup.
+    [transaction] = client.list_transactions("web.clicks")
+    with client.transaction("web.clicks", transaction.name) as restored:
+        restored.commit(cursor="4")
+    with pytest.raises(Exception, match="up to epoch 4, so going on would leave rows out"):
+        resume()
+
 
 def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
     secured.create("web.types", EVERY_TYPE)
@@ -210,7 +217,7 @@ def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secur
         ("id, array(id * 1000000000) counts", {}, 'column "counts.element": "3000000000" does not fit in int'),
         ("id, cast(x'ff' as string) url", {}, 'column "url": the text is not valid UTF-8'),
         ("id", {"tokn": "x"}, 'there is no option "tokn"'),
-        ("id", {"token": "wrong-0123456789abcdef"}, "token"),
+        ("id", {"token": "wrong-0123456789abcdef"}, "TidewaterException: .*token"),
         ("id", {"mode": "overwrite"}, "set the option replace"),
         ("id", {"replace": "id > 0"}, "needs the mode overwrite"),
     ],

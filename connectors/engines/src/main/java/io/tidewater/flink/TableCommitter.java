@@ -1,0 +1,40 @@
+package io.tidewater.flink;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.engine.Holder;
+import io.tidewater.engine.Target;
+import java.util.Collection;
+import java.util.Comparator;
+import org.apache.flink.api.connector.sink2.Committer;
+
+/** Stores the commits of completed checkpoints. After a restart Flink gives it some again, and the table's cursor tells which. */
+record TableCommitter(Tidewater client, boolean allowRewind) implements Committer<Commit> {
+    @Override
+    public void commit(Collection<CommitRequest<Commit>> requests) {
+        requests.stream()
+                .map(CommitRequest::getCommittable)
+                .sorted(Comparator.comparingLong(commit -> commit.cursor().number()))
+                .forEach(this::store);
+    }
+
+    private void store(Commit commit) {
+        var holder = new Holder(client, commit.table(), commit.name());
+        Commit.Cursor stored = Commit.Cursor.parse(holder.cursor());
+        Commit.Cursor own = commit.cursor();
+        if (stored.number() == own.number() - 1) {
+            holder.commit(commit.outputs(), own.toString(), null);
+        } else if (stored.number() < own.number()) {
+            throw Target.refusal(commit.table() + " lacks the rows of earlier checkpoints, as after a restore. To go on"
+                    + " without them, restart the job without this sink's state");
+        } else if (!stored.job().equals(own.job()) && !allowRewind) {
+            throw Target.refusal("another job has written to " + commit.table() + " from the same savepoint, so rows"
+                    + " would be stored twice. Restore that job's latest checkpoint, or set the option "
+                    + TidewaterSink.ALLOW_REWIND + " to true");
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

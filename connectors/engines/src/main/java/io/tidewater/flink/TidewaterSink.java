@@ -1,0 +1,110 @@
+package io.tidewater.flink;
+
+import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.client.stream.NamedRows;
+import io.tidewater.engine.Rows;
+import io.tidewater.engine.Target;
+import io.tidewater.engine.TaskOutput;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.flink.api.connector.sink2.Committer;
+import org.apache.flink.api.connector.sink2.CommitterInitContext;
+import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.SupportsCommitter;
+import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
+import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
+import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.util.function.SerializableFunction;
+import org.apache.flink.util.function.SerializableSupplier;
+
+/**
+ * Stores each checkpoint's rows in a table, all together and once, when that checkpoint completes. It needs a uid.
+ *
+ * <pre>{@code
+ * clicks.sinkTo(TidewaterSink.of(Map.of("table", "web.clicks"), click -> Map.of("id", click.id()))).uid("clicks");
+ * }</pre>
+ */
+public final class TidewaterSink<T>
+        implements Sink<T>, SupportsCommitter<Commit>, SupportsPreCommitTopology<TaskOutput, Commit> {
+    static final String ALLOW_REWIND = "allow-rewind";
+
+    private static final long serialVersionUID = 1;
+
+    private final Target target;
+    private final boolean allowRewind;
+    private final SerializableSupplier<Rows.Factory<? super T>> rows;
+    private final boolean hasUid;
+
+    TidewaterSink(Map<String, String> options, SerializableSupplier<Rows.Factory<? super T>> rows, boolean hasUid) {
+        String rewind = options.getOrDefault(ALLOW_REWIND, "false");
+        if (!rewind.matches("(?i)true|false")) {
+            throw Target.refusal("the option " + ALLOW_REWIND + " is true or false");
+        }
+        this.target = Target.of(options, List.of(ALLOW_REWIND));
+        this.allowRewind = Boolean.parseBoolean(rewind);
+        this.rows = rows;
+        this.hasUid = hasUid;
+    }
+
+    /** {@code toRow} gives a record's values by column name, as the Java client takes them. */
+    public static <T> TidewaterSink<T> of(Map<String, String> options, SerializableFunction<T, Map<String, ?>> toRow) {
+        return new TidewaterSink<T>(
+                options, () -> (schema, bring) -> new ByName<>(new NamedRows(List.of(), schema, bring), toRow), true);
+    }
+
+    private record ByName<T>(NamedRows rows, SerializableFunction<T, Map<String, ?>> toRow) implements Rows<T> {
+        @Override
+        public void add(T record) {
+            rows.add(toRow.apply(record)).ifPresent(bad -> {
+                throw bad.atRow(-1);
+            });
+        }
+
+        @Override
+        public RowBatchBuilder builder() {
+            return rows.builder();
+        }
+    }
+
+    @Override
+    public SinkWriter<T> createWriter(WriterInitContext context) {
+        return new Subtask<>(target, rows.get(), context.getTaskInfo().getNumberOfParallelSubtasks());
+    }
+
+    /**
+     * The job is named here, so that its name lasts through failovers that have no checkpoint to restore. Flink's own id for
+     * it would not do, since separate submissions can share one.
+     */
+    @Override
+    public DataStream<CommittableMessage<Commit>> addPreCommitTopology(
+            DataStream<CommittableMessage<TaskOutput>> outputs) {
+        var commits = outputs.global()
+                .transform(
+                        "Gather",
+                        CommittableMessageTypeInfo.of(() -> Codec.COMMIT),
+                        new Gatherer(target, UUID.randomUUID().toString(), allowRewind))
+                .forceNonParallel();
+        // Flink puts the sink's own uid before it, and refuses a sink that has none.
+        return (hasUid ? commits.uid("gather") : commits).global();
+    }
+
+    @Override
+    public Committer<Commit> createCommitter(CommitterInitContext context) {
+        return new TableCommitter(target.connect(), allowRewind);
+    }
+
+    @Override
+    public SimpleVersionedSerializer<TaskOutput> getWriteResultSerializer() {
+        return Codec.OUTPUT;
+    }
+
+    @Override
+    public SimpleVersionedSerializer<Commit> getCommittableSerializer() {
+        return Codec.COMMIT;
+    }
+}
