@@ -14,7 +14,10 @@ from flink_cluster import Flink, JobFailed
 from harness import SecuredCluster, wait_until
 
 # The tests take every checkpoint but the last themselves.
-CHECKPOINTS: dict[str, object] = {"execution.checkpointing.interval": "1000 h", "execution.checkpointing.min-pause": "0 s"}
+CHECKPOINTS: dict[str, object] = {
+    "execution.checkpointing.interval": "1000 h",
+    "execution.checkpointing.min-pause": "0 s",
+}
 
 
 @pytest.fixture(scope="module")

@@ -21,7 +21,18 @@ At first every task of a Spark write staged a part ("Write from Spark through tr
 for the store, and leaves a file. Now a task with under 1 MiB, and under its share of 32 MiB, puts its encoded rows in its output. A small epoch or checkpoint is then one write to the log.
 A batch write stages the carried rows as one part, so that Spark reads its own write through the catalog whatever its size.
 
-FIGURES
+Engine, node and store shared three cores of a busy machine, with TLS. Rows have six columns. These are the two or more runs after the first, in seconds.
+
+| Spark | rows discarded | Spark's Parquet, local disk | a part for each task | carried, as chosen |
+| --- | --- | --- | --- | --- |
+| 1,000 rows in 3 tasks | 0.1 | 0.3 | 0.6 to 0.7 | 0.6 to 0.7 |
+| 2,000 rows in 200 tasks | 0.4 to 0.7 | 3.4 to 4.2 | 13.7 to 15.9 | 2.3 to 2.4 |
+| 10 million rows | 0.8 | 3.6 to 4.6 | 4.7 to 5.5 | 5.2 to 5.7, by the same path |
+| 400,000 lists of 256 floats | 0.1 to 0.2 | 1.7 to 2.7 | 2.8 to 2.9 | 2.1 to 2.5, by the same path |
+
+An epoch of 2,000 rows takes 0.1 s in 3 tasks, and 1.3 to 1.8 s in 200. Each task makes a client of its own. Sharing one might save 1 s of that, but would keep a token after its file had changed.
+
+A Flink SQL job of 1,000 rows took 1.1 s, against 0.4 s into `blackhole`. One of 10 million took 9.5 and 12.1 s, against 3.7 and 3.8. The worker then used 15 to 16 s of CPU instead of 8, and the node 8 to 13.
 
 ## Flink's numbers
 

@@ -69,9 +69,11 @@ final class FlinkRows implements Input.Holders<Object> {
             case BOOLEAN ->
                 exact(Type.BOOLEAN, own, (holder, at, column) -> column.appendBoolean((Boolean) own.get(holder, at)));
             case TINYINT, SMALLINT -> converted(Type.INT, own, value -> ((Number) value).intValue());
-            case INTEGER -> exact(Type.INT, own, (holder, at, column) -> column.appendInt((Integer) own.get(holder, at)));
+            case INTEGER ->
+                exact(Type.INT, own, (holder, at, column) -> column.appendInt((Integer) own.get(holder, at)));
             case BIGINT -> exact(Type.LONG, own, (holder, at, column) -> column.appendLong((Long) own.get(holder, at)));
-            case FLOAT -> exact(Type.FLOAT, own, (holder, at, column) -> column.appendFloat((Float) own.get(holder, at)));
+            case FLOAT ->
+                exact(Type.FLOAT, own, (holder, at, column) -> column.appendFloat((Float) own.get(holder, at)));
             case DOUBLE ->
                 exact(Type.DOUBLE, own, (holder, at, column) -> column.appendDouble((Double) own.get(holder, at)));
             case DECIMAL ->

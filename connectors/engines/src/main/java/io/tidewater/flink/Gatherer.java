@@ -45,7 +45,8 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
         super.initializeState(context);
         lastCheckpoint = context.getRestoredCheckpointId().orElse(0);
         lastCommit = context.getOperatorStateStore()
-                .getListState(new ListStateDescriptor<>("table-name-number", Types.TUPLE(Types.STRING, Types.STRING, Types.LONG)));
+                .getListState(new ListStateDescriptor<>(
+                        "table-name-number", Types.TUPLE(Types.STRING, Types.STRING, Types.LONG)));
         for (Tuple3<String, String, Long> saved : lastCommit.get()) {
             // A job that may rewind leaves an earlier job's name, whose next numbers may be taken.
             if (saved.f0.equals(target.table()) && (!allowRewind || saved.f1.equals(name))) {
