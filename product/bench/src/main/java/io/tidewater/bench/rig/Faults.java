@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Faults {
     private static final Duration POLL = Duration.ofMillis(200);
 
+    /** In a burst, asking who owns a table takes so long that the fault would come late. */
+    private static final long LOOK_UP_AHEAD_MICROS = 1_000_000;
+
     private final Workload workload;
     private final List<Victim> nodes;
     private final Store store;
@@ -76,10 +79,14 @@ final class Faults {
     void start(RunClock clock) {
         spawn(() -> {
             for (Strike strike : Strike.all(workload)) {
+                if (!waitFor(clock.until(strike.atMicros() - LOOK_UP_AHEAD_MICROS))) {
+                    return;
+                }
+                List<Integer> targets = strike.nodes(workload, ownerOfGroup);
                 if (!waitFor(clock.until(strike.atMicros()))) {
                     return;
                 }
-                new Firing(strike, clock).hit(strike.nodes(workload, ownerOfGroup));
+                new Firing(strike, clock).hit(targets);
             }
         });
     }
