@@ -83,6 +83,12 @@ class Nodes:
         return bool(self.established or self._dialling or self.silent - self.shortcuts)
 
     @property
+    def depends_on_one_node(self) -> bool:
+        """Whether one node's failure would leave no connection, though another node could be dialled."""
+        # A connection through a door is established under its node's name too.
+        return not self._is_behind_doors and sum(address_of(name) not in self._doors for name in self.established) < 2
+
+    @property
     def _is_behind_doors(self) -> bool:
         return bool(self._doors) and not self._reached_a_node
 

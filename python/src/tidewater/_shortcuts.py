@@ -11,10 +11,12 @@ from random import Random
 
 from ._cluster import Nodes
 from ._protocol import ROUTES, Message, Transport
-from ._timing import Ration, now
+from ._timing import Backoff, Ration, now
 
 # A second of this costs a relay about as much as a handshake costs the owner.
 _LARGE_BYTES_A_SECOND = 256 << 10
+# How long a writer makes do with one connection. It grows, since an owner may be out of reach, or have no room.
+_ALONE = Backoff(10.0, 300.0)
 _AGAIN_AFTER_S = 5
 _PROBE_PATIENCE_S = 0.3
 
@@ -27,26 +29,33 @@ class Shortcuts:
         self._dialled_at: dict[str, float] = {}
         self._relayed_bytes: Counter[str] = Counter()
         self._counted_from = now()
-        self._settled_at: float | None = None
-        self._settle_after = random.uniform(60, 300)
+        self._random = random
+        self._waits = 0
+        self._alone_since = self._wait = 0.0
         self._probe: asyncio.Future[Message] | None = None
         self._probe_ends_at: float | None = None
 
     def wrote(self, owner: str, size: int) -> None:
         """Told of each write.
 
-        A job whose relay owns none of its tables moves to a node that does, which spreads jobs as their tables are
-        spread. It takes minutes over that, unless all jobs have been given the same few URLs.
+        A job that goes on writing to several owners connects to two of them, since the jobs of a node that fails would
+        otherwise all shake hands just when the others have least time. That also spreads jobs as their tables are.
         """
         time = now()
-        crowded = self._settled_at is None and self._nodes.has_few_seeds
-        if self._settled_at is None:
-            self._settled_at = time
-        if owner in self._nodes.established:
-            self._settled_at = time
-        elif self._is_large(owner, size, time) or crowded or time - self._settled_at >= self._settle_after:
-            self._settled_at = time
-            self.dial(owner)
+        crowded = not self._waits and self._nodes.has_few_seeds
+        if not self._waits:
+            self._begin_wait(time)
+        if not self._nodes.depends_on_one_node:
+            self._alone_since = time
+        if owner not in self._nodes.established:
+            if due := time - self._alone_since >= self._wait:
+                self._begin_wait(time)
+            if self._is_large(owner, size, time) or crowded or due:
+                self.dial(owner)
+
+    def _begin_wait(self, time: float) -> None:
+        self._waits += 1
+        self._alone_since, self._wait = time, _ALONE.after(self._waits, self._random)
 
     def _is_large(self, owner: str, size: int, time: float) -> bool:
         if time - self._counted_from >= 1:

@@ -210,6 +210,20 @@ final class Nodes {
         return established.contains(address);
     }
 
+    /** Whether one node's failure would leave no connection, though another node could be dialled. */
+    boolean dependsOnOneNode() {
+        return !isBehindDoors() && established.size() - establishedDoors() < 2;
+    }
+
+    /** A connection through a door is established under its node's name too. */
+    private long establishedDoors() {
+        return doors.isEmpty()
+                ? 0
+                : established.stream()
+                        .filter(name -> doors.contains(Transport.addressOf(name)))
+                        .count();
+    }
+
     /** Whether a call can be sent there without a dial. */
     boolean isOpen(String address) {
         return established.contains(address)

@@ -19,6 +19,9 @@ final class Shortcuts {
     /** A second of this costs a relay about as much as a handshake costs the owner. */
     private static final long LARGE_BYTES_A_SECOND = 256 << 10;
 
+    /** How long a writer makes do with one connection. It grows, since an owner may be out of reach, or have no room. */
+    private static final Backoff ALONE = new Backoff(10_000, 300_000);
+
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long AGAIN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final Duration PROBE_PATIENCE = Duration.ofMillis(300);
@@ -30,9 +33,9 @@ final class Shortcuts {
     private final Map<String, Long> dialledNanos = new HashMap<>();
     private final Map<String, Long> relayedBytes = new HashMap<>();
     private long countedFromNanos;
-    private boolean hasWritten;
-    private long settledNanos;
-    private long settleAfterNanos;
+    private int waits;
+    private long aloneSinceNanos;
+    private long waitNanos;
     private @Nullable CompletableFuture<?> probe;
 
     Shortcuts(Transport transport, Scheduler scheduler, Nodes nodes) {
@@ -44,23 +47,33 @@ final class Shortcuts {
     }
 
     /**
-     * Told of each write. A job whose relay owns none of its tables moves to a node that does, which spreads jobs as their
-     * tables are spread. It takes minutes over that, unless all jobs have been given the same few URLs.
+     * Told of each write. A job that goes on writing to several owners connects to two of them, since the jobs of a node that
+     * fails would otherwise all shake hands just when the others have least time. That also spreads jobs as their tables are
+     * spread. See journal/decisions/clients/a-second-connection.md.
      */
     void wrote(String owner, int bytes) {
         long now = scheduler.nanoTime();
-        boolean crowded = !hasWritten && nodes.hasFewSeeds();
-        if (!hasWritten) {
-            hasWritten = true;
-            settledNanos = now;
-            settleAfterNanos = scheduler.random().nextLong(60 * SECOND_NANOS, 300 * SECOND_NANOS);
+        boolean crowded = waits == 0 && nodes.hasFewSeeds();
+        if (waits == 0) {
+            beginWait(now);
         }
-        if (nodes.isEstablished(owner)) {
-            settledNanos = now;
-        } else if (isLarge(owner, bytes, now) || crowded || now - settledNanos >= settleAfterNanos) {
-            settledNanos = now;
-            dial(owner);
+        if (!nodes.dependsOnOneNode()) {
+            aloneSinceNanos = now;
         }
+        if (!nodes.isEstablished(owner)) {
+            boolean due = now - aloneSinceNanos >= waitNanos;
+            if (due) {
+                beginWait(now);
+            }
+            if (isLarge(owner, bytes, now) || crowded || due) {
+                dial(owner);
+            }
+        }
+    }
+
+    private void beginWait(long now) {
+        aloneSinceNanos = now;
+        waitNanos = ALONE.after(++waits, scheduler.random()).toNanos();
     }
 
     private boolean isLarge(String owner, long bytes, long now) {

@@ -49,8 +49,8 @@
  *       each other;
  *   <li>the client first writes and its URLs name at most half of the nodes, since jobs that share a URL would share a
  *       relay;
- *   <li>all its writes have been relayed for one to five minutes, so that jobs spread again after nodes have
- *       restarted.
+ *   <li>a write is relayed, and the client has been writing over one connection for 5 to 10 s, so that it has another
+ *       when that node fails. The time doubles with each such dial, up to five minutes.
  * </ul>
  *
  * <p>A URL at which a node of another name answers is taken for a load balancer. Until the client has reached a node
