@@ -1356,11 +1356,12 @@ components:
     NodeReport:
       type: object
       description: What a node has measured in the last few seconds, for the placer.
-      required: [map, load, flooded, peers, buckets, doubts_store, indivisible]
+      required: [map, load, flooded, peers, dead, buckets, doubts_store, indivisible]
       properties:
         map: {type: integer, format: int64}
         load: {type: integer, format: int64}
         peers: {type: array, items: {$ref: '#/components/schemas/PeerWait'}}
+        dead: {type: array, items: {type: string}, description: The runs that it has lately found dead.}
         buckets: {type: array, items: {$ref: '#/components/schemas/BucketWait'}}
         flooded: {type: boolean, description: Writers have lately waited there for room.}
         doubts_store: {type: boolean}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param load what its shards are offered just now, in bytes a second
  * @param flooded writers have lately waited there for room among its rows
  * @param peers how long its neighbours take to answer it. One that is prompt is left out
+ * @param dead the runs that it has itself found dead in the last few seconds
  * @param buckets how long its writes take in each bucket that holds one of its logs, or that it has probed
  * @param doubtsStore the store has lately kept it waiting, so its neighbours should probe the same buckets
  * @param uploadMillis how long a large trial upload takes, while that is measured
@@ -20,6 +21,7 @@ public record NodeReport(
         long load,
         boolean flooded,
         List<PeerWait> peers,
+        List<String> dead,
         List<BucketWait> buckets,
         boolean doubtsStore,
         @Nullable Long uploadMillis,

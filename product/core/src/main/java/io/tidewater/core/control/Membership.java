@@ -17,6 +17,7 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,7 @@ public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     private static final int PATIENCE_PER_WAIT = 8;
+    private static final int ACCUSERS = 2;
 
     private final String address;
     private final Environment env;
@@ -196,6 +198,7 @@ public final class Membership {
         if (ringChanged) {
             chooseWatched();
         }
+        followAccusations();
         List<Peer> suspects = peers.values().stream().filter(this::isSuspect).toList();
         int far = (int) suspects.stream().filter(peer -> !peer.watched).count();
         boolean anySuspect = suspects.size() > far;
@@ -227,6 +230,38 @@ public final class Membership {
             discover();
         }
         judgeCut();
+    }
+
+    /**
+     * A node that is slow, or does not watch a peer, takes seconds longer to find it dead than those that are already sending
+     * jobs to its heirs. So it takes the word of two others, if it has no sign of life from that peer either.
+     */
+    private void followAccusations() {
+        List<NodeStatus> live = livePeers();
+        List<String> accused = live.stream()
+                .flatMap(node -> Stream.ofNullable(node.report()))
+                .flatMap(report -> report.dead().stream())
+                .toList();
+        for (NodeStatus node : live) {
+            if (Collections.frequency(accused, node.run()) >= Math.clamp(live.size() - 1, 1, ACCUSERS)) {
+                Peer peer = peerAt(node.address());
+                announceTo(peer.address);
+                if (isLate(peer.address)
+                        && lastTickNanos - peer.aliveNanos
+                                > timing.failureTimeout().toNanos()) {
+                    countAsDead(peer, "it is silent, and others have found it dead");
+                }
+            }
+        }
+    }
+
+    /** The runs that this node has found dead by itself, for as long as another might take to. */
+    public List<String> latelyFoundDead() {
+        return peers.values().stream()
+                .filter(peer -> loop.nanoTime() - peer.accusedUntilNanos < 0)
+                .flatMap(peer -> Stream.ofNullable(peer.status))
+                .map(NodeStatus::run)
+                .toList();
     }
 
     /**
@@ -587,6 +622,7 @@ public final class Membership {
         peer.aliveNanos = loop.nanoTime();
         if (peer.dead) {
             peer.dead = false;
+            peer.accusedUntilNanos = peer.aliveNanos;
             ringChanged = true;
             peer.nextPingNanos = peer.aliveNanos;
             peer.calledNanos = peer.aliveNanos;
@@ -730,6 +766,13 @@ public final class Membership {
     }
 
     private void declareDead(Peer peer, String why) {
+        if (!peer.dead) {
+            peer.accusedUntilNanos = loop.nanoTime() + timing.strangerTimeout().toNanos();
+        }
+        countAsDead(peer, why);
+    }
+
+    private void countAsDead(Peer peer, String why) {
         if (!peer.dead) {
             LOG.info("node {} counts as dead: {}", peer.address, why);
             peer.dead = true;

@@ -42,6 +42,9 @@ final class Peer {
     /** When it last showed any sign of life. */
     long aliveNanos;
 
+    /** Until when others are told that this node found it dead. */
+    long accusedUntilNanos;
+
     long pingedNanos;
     long nextPingNanos;
     long nextReadNanos;
@@ -76,6 +79,7 @@ final class Peer {
         this.calledNanos = now;
         this.spokeNanos = now;
         this.aliveNanos = now;
+        this.accusedUntilNanos = now;
         this.pingedNanos = now;
         this.nextPingNanos = now;
         this.nextReadNanos = now;

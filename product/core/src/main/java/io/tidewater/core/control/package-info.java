@@ -16,7 +16,8 @@
  *
  * <ul>
  *   <li>A silent node counts as dead after 1.2 s. If pings wait over 200 ms at the watcher, eight times the excess is
- *       added, up to 18 s, so that nodes which are all short of CPU do not depose each other.
+ *       added, up to 18 s, so that nodes which are all short of CPU do not depose each other. A node that has
+ *       heard nothing for 1.2 s also takes the word of two others, or of the only other.
  *   <li>Two nodes that cannot reach each other send their calls through a third.
  *   <li>A node that cannot reach most others gives up its shards after 4.8 s, and one that most others cannot reach
  *       after about 10 s. A peer that has lost its store does not count towards the majority if it only answers pings,

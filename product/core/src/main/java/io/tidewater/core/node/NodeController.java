@@ -177,6 +177,7 @@ final class NodeController implements Claims.Listener {
                 load,
                 pools.isFlooded(),
                 peerWaits,
+                membership.latelyFoundDead(),
                 storeWaits.figures(),
                 storeWaits.doubts(),
                 storeWaits.uploadMillis(),

@@ -578,6 +578,7 @@ class PlacementTest {
                 answers.values().stream()
                         .filter(wait -> !wait.address().equals(node))
                         .toList(),
+                List.of(),
                 writes.getOrDefault(node, List.of(new BucketWait(0, 4, 10, full.contains(node) ? 1_000 : 30))),
                 false,
                 uploads.getOrDefault(node, 100L),

@@ -85,6 +85,17 @@ class PlacerTest {
     }
 
     @Test
+    void aStandbyThatIsSlowItselfTakesTheOthersWordThatAFrozenOwnerIsDead() {
+        Machine old = story.owner();
+        story.peersOf(old).getFirst().lagBy(Duration.ofSeconds(1));
+        story.pass(8);
+        old.pause();
+        story.world.runFor(Duration.ofMillis(1_800));
+
+        assertThat(shardsOf(old)).isZero();
+    }
+
+    @Test
     void ofTwoPlacersTheOneWhoseMapLandsLateMovesNothing() {
         Machine old = placer();
         var late = story.hold(sentBy(old).and(PlacerTest::concernsTheMap));

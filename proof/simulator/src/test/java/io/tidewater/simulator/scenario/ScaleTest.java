@@ -78,6 +78,11 @@ class ScaleTest {
         Duration replaced = Duration.ofNanos(story.world.nowNanos() - frozenAt);
         System.out.println("the frozen were replaced after " + replaced);
         assertThat(replaced).isLessThan(Duration.ofSeconds(3));
+        story.pass(1);
+        assertThat(machines.subList(0, NODES - tenth.size()))
+                .as("those that do not watch the frozen have heard too")
+                .allSatisfy(
+                        node -> assertThat(story.await(statusOf(node)).silent()).containsAll(frozen));
         during("with a tenth frozen", status -> status.silent().size() == tenth.size() && allServed(status));
         tenth.forEach(Machine::kill);
 
