@@ -48,6 +48,7 @@ import io.tidewater.server.tables.RowsApi;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
 import io.tidewater.server.tables.TransactionsApi;
+import io.tidewater.server.threads.KernelTimes;
 import io.tidewater.server.threads.NodeThreads;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
@@ -256,6 +257,7 @@ public final class NodeServer implements AutoCloseable {
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
         listener.queues().forEach(node::watchForLag);
+        node.watchProcessors(KernelTimes::read);
         listener.serve(new Dispatch(
                 endpoints,
                 exposure.gate(address)

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param steady whether it may be handed shards: calls do not queue there, and it has not failed lately or been set aside
  * @param failedLately it has lately crashed again and again, lost a claim, or been too slow
  * @param lagging a ping would wait there, or be turned away, so one that goes unanswered is no sign of a cut
- * @param capacity the load that would keep all its cores busy
+ * @param capacity the load that would keep all its cores busy, as far as its host lets them run
  * @param report absent if the status was read from its heartbeat
  */
 public record NodeStatus(

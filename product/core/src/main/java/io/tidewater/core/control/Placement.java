@@ -438,7 +438,7 @@ public final class Placement {
     }
 
     /** The load that would keep a node with so many cores busy. */
-    public static long capacityFor(int cores) {
+    static long capacityFor(int cores) {
         return LOAD_PER_CORE * Math.min(cores, MOST_USEFUL_CORES);
     }
 

@@ -10,6 +10,9 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
+import java.util.function.Supplier;
+import io.tidewater.core.runtime.ProcessorTime;
+import io.tidewater.core.control.Capacity;
 import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.control.PeerTransport;
@@ -61,6 +64,7 @@ public final class Node {
     private final Inbox inbox;
     private final RowChecker checker;
     private final Membership membership;
+    private final Capacity capacity;
     private final LevelKeeper levels;
     private final PeerTransport peers;
     private final Router router;
@@ -82,6 +86,7 @@ public final class Node {
         this.checker = new RowChecker(env.decoder());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
+        this.capacity = new Capacity(env.cores());
         this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership::peersLevels);
         env.transport().admitBy(membership.handshake());
         this.peers = new PeerTransport(address, env, membership, this::handleOwn);
@@ -127,6 +132,7 @@ public final class Node {
                                     pools,
                                     new ShardMap(cluster.roots()),
                                     membership,
+                                    capacity,
                                     levels,
                                     peers,
                                     relaying.waits());
@@ -227,6 +233,11 @@ public final class Node {
     /** Names a queue that peers' pings pass through, so that the node can tell being swamped from being cut off. */
     public void watchForLag(Executor queue) {
         membership.watchForLag(queue);
+    }
+
+    /** Names what tells how much of its cores the machine really gets. */
+    public void watchProcessors(Supplier<ProcessorTime> gauge) {
+        capacity.watch(gauge);
     }
 
     public boolean hasMetPeers() {

@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.PeerWaits;
+import io.tidewater.core.control.Capacity;
 import io.tidewater.core.control.Directory;
 import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
@@ -49,6 +50,7 @@ final class NodeController implements Claims.Listener {
     private final Timing timing;
     private final ShardMap map;
     private final Membership membership;
+    private final Capacity capacity;
     private final LevelKeeper levels;
     private final StoreAccess storeAccess;
     private final StoreWaits storeWaits;
@@ -68,6 +70,7 @@ final class NodeController implements Claims.Listener {
     private long load;
     private long beat;
     private long reviewDueNanos;
+    private long gaugeDueNanos;
     private boolean draining;
     private boolean surveyIsStale;
     private boolean reviewQueued;
@@ -79,6 +82,7 @@ final class NodeController implements Claims.Listener {
             Pools pools,
             ShardMap map,
             Membership membership,
+            Capacity capacity,
             LevelKeeper levels,
             Transport peers,
             PeerWaits relayed) {
@@ -90,6 +94,7 @@ final class NodeController implements Claims.Listener {
         this.timing = new Timing(node.settings().failureTimeout());
         this.map = map;
         this.membership = membership;
+        this.capacity = capacity;
         this.levels = levels;
         this.storeAccess = new StoreAccess(node.env(), timing, membership, node.stalls());
         this.storeWaits = new StoreWaits(node.env(), timing);
@@ -102,6 +107,7 @@ final class NodeController implements Claims.Listener {
         this.shutdownMarks = new ShutdownMarks(membership.highWater());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
+        this.gaugeDueNanos = loop.nanoTime();
         this.self = status();
         this.survey = new Survey(placer.map(), List.of(self), List.of());
     }
@@ -162,7 +168,7 @@ final class NodeController implements Claims.Listener {
                 membership.explainsSilence() || !recovered().isDone(),
                 draining || membership.isIsolated(),
                 storeAccess.works(),
-                Placement.capacityFor(node.env().cores()),
+                capacity.load(),
                 shards,
                 pools.workers().status(failing),
                 node.stalls().found().after(membership.isolation()).after(membership.twin()),
@@ -297,6 +303,10 @@ final class NodeController implements Claims.Listener {
     }
 
     private void measure() {
+        if (loop.nanoTime() - gaugeDueNanos >= 0) {
+            gaugeDueNanos = loop.nanoTime() + timing.failureTimeout().toNanos();
+            capacity.measure();
+        }
         storeWaits.tick(
                 claims.served().stream()
                         .collect(Collectors.groupingBy(

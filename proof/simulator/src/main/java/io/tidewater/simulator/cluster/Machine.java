@@ -130,6 +130,7 @@ public final class Machine {
         cluster.network().listen(process, sockets, port);
         process.hardware().ifPresent(_ -> launched.watchForLag(sockets));
         cluster.network().handshakesOf(process).ifPresent(launched::watchForLag);
+        launched.watchProcessors(process::processorTime);
         launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
         process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {

@@ -1,6 +1,7 @@
 package io.tidewater.simulator.world;
 
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.runtime.ProcessorTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,17 @@ public final class Host implements Scheduler {
     /** How long its cores have worked, all together. */
     public Duration busy() {
         return processor == null ? Duration.ZERO : processor.busy();
+    }
+
+    public ProcessorTime processorTime() {
+        return processor == null ? ProcessorTime.NONE : processor.time();
+    }
+
+    /** From now on its cores lose this share of the time for which they have work, as a virtual machine's do on a crowded host. */
+    public void withhold(double share) {
+        if (processor != null) {
+            processor.withhold(share);
+        }
     }
 
     public String name() {

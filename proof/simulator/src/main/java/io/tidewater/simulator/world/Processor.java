@@ -1,5 +1,6 @@
 package io.tidewater.simulator.world;
 
+import io.tidewater.core.runtime.ProcessorTime;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -19,11 +20,14 @@ final class Processor {
     private final World world;
     private final String name;
     private final double speed;
+    private final int cores;
     private final Queue<Strand> runnable = new PriorityQueue<>(
             Comparator.<Strand>comparingLong(strand -> strand.weightedNanos).thenComparingLong(strand -> strand.turn));
     private int idleCores;
     private long turns;
     private long busyNanos;
+    private long withheldNanos;
+    private double withheldShare;
     private boolean stopped;
 
     /** Where a thread that wakes joins the others, so that sleeping earns it nothing. */
@@ -33,6 +37,7 @@ final class Processor {
         this.world = world;
         this.name = name;
         this.speed = hardware.speed();
+        this.cores = hardware.cores();
         this.idleCores = hardware.cores();
     }
 
@@ -46,6 +51,15 @@ final class Processor {
 
     Duration busy() {
         return Duration.ofNanos(busyNanos);
+    }
+
+    ProcessorTime time() {
+        return new ProcessorTime(
+                Duration.ofNanos((busyNanos - withheldNanos) / cores), Duration.ofNanos(withheldNanos / cores));
+    }
+
+    void withhold(double share) {
+        withheldShare = share;
     }
 
     void stop() {
@@ -75,11 +89,12 @@ final class Processor {
             world.actAs(name);
             strand.work = world.measure(strand.pool.tasks.remove());
             strand.pool.called--;
-            strand.owedNanos = (long) ((wakingNanos + strand.work.nanos()) / speed);
+            strand.owedNanos = (long) ((wakingNanos + strand.work.nanos()) / (speed * (1 - withheldShare)));
         }
 
         long slice = Math.min(strand.owedNanos, SLICE_NANOS);
         busyNanos += slice;
+        withheldNanos += (long) (slice * withheldShare);
         strand.owedNanos -= slice;
         strand.weightedNanos += slice * Priority.NORMAL.weight / strand.pool.priority.weight;
         world.after(Duration.ofNanos(slice), () -> {
