@@ -55,6 +55,8 @@ class Nodes:
         self.established: set[str] = set()
         # Owners that are being dialled in the background, for which no call waits.
         self.shortcuts: set[str] = set()
+        # Those that were dialled only to be there when the relay fails. They get no append unless they are the relay.
+        self.spares: set[str] = set()
         self.ever_answered = False
         self.last_fault = ""
         self._random = random
@@ -83,12 +85,6 @@ class Nodes:
         return bool(self.established or self._dialling or self.silent - self.shortcuts)
 
     @property
-    def depends_on_one_node(self) -> bool:
-        """Whether one node's failure would leave no connection, though another node could be dialled."""
-        # A connection through a door is established under its node's name too.
-        return not self._is_behind_doors and sum(address_of(name) not in self._doors for name in self.established) < 2
-
-    @property
     def _is_behind_doors(self) -> bool:
         return bool(self._doors) and not self._reached_a_node
 
@@ -96,6 +92,23 @@ class Nodes:
     def exhausted(self) -> set[str]:
         """The connections that cannot free a stuck call. Through a load balancer each has two names, so none is new."""
         return self.established if self._is_behind_doors else self.slow
+
+    @property
+    def wants_spare(self) -> bool:
+        """Whether all is well, and one node's failure would leave no connection."""
+        if self._is_behind_doors or self.silent or self.slow:
+            return False
+        # A connection through a door is established under its node's name too.
+        return sum(name not in self.gone and address_of(name) not in self._doors for name in self.established) == 1
+
+    def put_to_use(self, owner: str) -> None:
+        """A spare that is needed as an owner counts as a new connection."""
+        if owner in self.spares and owner in self.connected:
+            self._favourite = owner
+        self.spares.discard(owner)
+
+    def takes_appends(self, address: str | None) -> bool:
+        return address in self.established and (address not in self.spares or address == self._favourite)
 
     def greeted_by(self, name: str) -> None:
         """The name that was dialled has said hello, and the live nodes have just been learned from it."""
@@ -118,7 +131,7 @@ class Nodes:
             self._dialling.add(address)
 
     def changed(self, address: str, health: Health) -> None:
-        """A new connection was made for a reason, so it becomes the relay."""
+        """A new connection was made for a reason, so it becomes the relay, unless it is a spare."""
         is_back = health is Health.UP and address in self.silent and address in self.established
         self._lateness |= is_back or health is Health.SLOW
         for state in (self.connected, self.silent):
@@ -129,6 +142,7 @@ class Nodes:
             self.silent.add(address)
         elif health is Health.CLOSED:
             self.established.discard(address)
+            self.spares.discard(address)
         else:
             self.connected.add(address)
             self.shortcuts.discard(address)
@@ -137,7 +151,8 @@ class Nodes:
                 self.slow.add(address)
             if address not in self.established:
                 self.established.add(address)
-                self._favourite, self._nodes_missed = address, 0
+                self._favourite = self._favourite if address in self.spares else address
+                self._nodes_missed = 0
         self._end_dial(address)
         if self.is_open(address):
             self._returnable.discard(address)
@@ -226,7 +241,8 @@ class Nodes:
     def _risk(self, address: str) -> int:
         """Behind a load balancer, all the nodes' own addresses together get as many tries as it does."""
         failures = self._failures_in_a_row[address]
-        if address in self.silent or address in self._refusing:
+        # Nothing is sent to a spare, so only the others can tell that it has frozen.
+        if address in self.silent or address in self._refusing or (address in self.spares and address in self.gone):
             return _TROUBLED + failures
         if address in self.connected:
             return int(address in self.slow)

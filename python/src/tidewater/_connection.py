@@ -104,7 +104,7 @@ class Connection:
         self._has_unwritten = asyncio.Event()
         self._ticks = self._heard_at = self._ping_answered_at = 0
         self._pinged_at: int | None = 0
-        self._used_at = now()
+        self.used_at = now()
         self._accepted = self._ping_is_telling = self._slow = self._silent = False
         self._timer: asyncio.TimerHandle | None = None
         self._task = asyncio.create_task(self._serve(dial))
@@ -121,7 +121,7 @@ class Connection:
     @property
     def is_spare(self) -> bool:
         """Whether it has long carried nothing, or is still being opened for calls that have gone another way."""
-        return not self._calls and (not self.greeted or now() - self._used_at >= _SPARE_AFTER_S)
+        return not self._calls and (not self.greeted or now() - self.used_at >= _SPARE_AFTER_S)
 
     def send(self, fields: Message) -> asyncio.Future[Message]:
         """Cancelling the future tells the node to stop waiting."""
@@ -130,7 +130,7 @@ class Connection:
         if not self._calls and self._pinged_at is None:
             self._heard_at = self._ticks
         self._calls[number] = call
-        self._used_at = now()
+        self.used_at = now()
         call.reply.add_done_callback(partial(self._withdraw, call))
         self._keep_watch()
         if self.greeted:

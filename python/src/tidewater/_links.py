@@ -36,10 +36,12 @@ class Links:
             connection.close(cause)
 
     def ticked(self) -> None:
-        """A node signs nothing for a connection that has been closed while it waited in the queue."""
+        """A node signs nothing for a connection that has been closed while it waited. One is left to fall back on."""
         if any(connection.is_in_use for connection in self._by_address.values()):
-            for spare in [each for each in self._by_address.values() if each.is_spare and not each.closed]:
-                spare.close(TidewaterError(ErrorCode.UNAVAILABLE, "the connection was not needed"))
+            connections = [each for each in dict.fromkeys(self._by_address.values()) if not each.closed]
+            for each in sorted(connections, key=lambda each: each.used_at):
+                if each.is_spare and (not each.greeted or sum(other.greeted for other in connections) > 2):
+                    each.close(TidewaterError(ErrorCode.UNAVAILABLE, "the connection was not needed"))
 
     def _is_admitted(self, address: str) -> bool:
         return address in self._by_address and self._by_address[address].greeted

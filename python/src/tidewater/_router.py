@@ -40,6 +40,7 @@ class _Pending:
     # The attempt's second copy, or the timer that will send it.
     copy: asyncio.Future[Message] | asyncio.TimerHandle | None = None
     pause: asyncio.TimerHandle | None = None
+    sent_at: float = 0
     refusals: int = 0
     # Its rows have been sent a second time because a relay was late, which happens only once.
     copied: bool = False
@@ -200,7 +201,7 @@ class Router:
         owner, nodes = pending.owner, self._nodes
         if owner is None and pending.misdirected:
             return None
-        if owner in (nodes.established if pending.is_append else nodes.connected):
+        if nodes.takes_appends(owner) if pending.is_append else owner in nodes.connected:
             return owner
         is_first = owner is not None and not nodes.has_any_open and nodes.is_worth_trying(owner)
         return owner if is_first else nodes.choose()
@@ -217,6 +218,7 @@ class Router:
             self.contacting(target)
             if pending.owner is not None and pending.call["op"] in ("append", "open_stream"):
                 self.shortcuts.wrote(pending.owner, len(pending.call.get("rows", b"")))
+            pending.sent_at = self._loop.time()
             pending.attempt = self._transport.send(target, pending.call)
             pending.attempt.add_done_callback(partial(self._ended, pending, target))
             if pending.call["op"] in _COPIED_OPS:
@@ -247,6 +249,8 @@ class Router:
             return
         self._nodes.answered(target)
         if (reply := reply_of(pending.call, attempt.result()))["result"] != "error":
+            if pending.is_append:
+                self.shortcuts.stored(pending.sent_at)
             pending.result.set_result(reply)
         elif (refusal := TidewaterError.from_reply(reply)).code.retryable:
             pending.report(refusal)

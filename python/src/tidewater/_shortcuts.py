@@ -1,6 +1,6 @@
-"""Decides when an owner is worth a connection of its own.
+"""Decides when an owner is worth a connection of its own, and when a writer needs a spare.
 
-It is dialled in the background, and calls go on through the relay until it answers, so an address that cannot be
+Each is dialled in the background, and calls go on through the relay until it answers, so an address that cannot be
 reached costs no time.
 """
 
@@ -15,7 +15,7 @@ from ._timing import Backoff, Ration, now
 
 # A second of this costs a relay about as much as a handshake costs the owner.
 _LARGE_BYTES_A_SECOND = 256 << 10
-# How long a writer makes do with one connection. It grows, since an owner may be out of reach, or have no room.
+# How long a writer goes without a spare. It grows with each try, since a node may be out of reach, or have no room.
 _ALONE = Backoff(10.0, 300.0)
 _AGAIN_AFTER_S = 5
 _PROBE_PATIENCE_S = 0.3
@@ -29,33 +29,49 @@ class Shortcuts:
         self._dialled_at: dict[str, float] = {}
         self._relayed_bytes: Counter[str] = Counter()
         self._counted_from = now()
+        self._settled_at: float | None = None
+        self._settle_after = random.uniform(60, 300)
         self._random = random
-        self._waits = 0
-        self._alone_since = self._wait = 0.0
+        self._spare_waits = 0
+        self._spare_wait = self._alone_since = 0.0
         self._probe: asyncio.Future[Message] | None = None
         self._probe_ends_at: float | None = None
 
     def wrote(self, owner: str, size: int) -> None:
         """Told of each write.
 
-        A job that goes on writing to several owners connects to two of them, since the jobs of a node that fails would
-        otherwise all shake hands just when the others have least time. That also spreads jobs as their tables are.
+        A job whose relay owns none of its tables moves to a node that does, which spreads jobs as their tables are
+        spread. It takes minutes over that, unless all jobs have been given the same few URLs.
         """
         time = now()
-        crowded = not self._waits and self._nodes.has_few_seeds
-        if not self._waits:
-            self._begin_wait(time)
-        if not self._nodes.depends_on_one_node:
-            self._alone_since = time
-        if owner not in self._nodes.established:
-            if due := time - self._alone_since >= self._wait:
-                self._begin_wait(time)
-            if self._is_large(owner, size, time) or crowded or due:
-                self.dial(owner)
+        crowded = self._settled_at is None and self._nodes.has_few_seeds
+        if self._settled_at is None:
+            self._settled_at = time
+            self._await_spare(time)
+        if self._nodes.takes_appends(owner):
+            self._settled_at = time
+        elif self._is_large(owner, size, time) or crowded or time - self._settled_at >= self._settle_after:
+            self._settled_at = time
+            self.dial(owner)
 
-    def _begin_wait(self, time: float) -> None:
-        self._waits += 1
-        self._alone_since, self._wait = time, _ALONE.after(self._waits, self._random)
+    def stored(self, sent_at: float) -> None:
+        """Told of each acknowledgement.
+
+        Without a spare, all the jobs of a node that fails would shake hands just when the others have least time. So it
+        is dialled while they are prompt.
+        """
+        time = now()
+        if time - sent_at > 1 or not self._nodes.wants_spare:
+            self._alone_since = time
+        elif self._spare_waits and time - self._alone_since >= self._spare_wait:
+            self._await_spare(time)
+            others = [node for node in self._nodes.live if not self._nodes.is_open(node)]
+            if others and self.dial(spare := self._random.choice(others)) is not None:
+                self._nodes.spares.add(spare)
+
+    def _await_spare(self, time: float) -> None:
+        self._spare_waits += 1
+        self._alone_since, self._spare_wait = time, _ALONE.after(self._spare_waits, self._random)
 
     def _is_large(self, owner: str, size: int, time: float) -> bool:
         if time - self._counted_from >= 1:
@@ -68,6 +84,7 @@ class Shortcuts:
         """Returns what ends when the dial has, if one is made."""
         self._dialled_at = {each: then for each, then in self._dialled_at.items() if now() - then < _AGAIN_AFTER_S}
         nodes = self._nodes
+        nodes.put_to_use(owner)
         if nodes.slow and not self._dials.is_full:
             return None
         if nodes.is_open(owner) or owner in nodes.gone or owner in self._dialled_at or not self._dials.take():

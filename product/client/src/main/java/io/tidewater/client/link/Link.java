@@ -110,6 +110,10 @@ final class Link implements Dialer.Receiver {
         return unanswered.isEmpty() && (credits == null || links.loop.nanoTime() - usedNanos >= SPARE_NANOS);
     }
 
+    long usedNanos() {
+        return usedNanos;
+    }
+
     boolean isAdmitted() {
         return credits != null;
     }

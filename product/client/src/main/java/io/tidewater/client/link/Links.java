@@ -170,21 +170,28 @@ public final class Links implements Lanes, AutoCloseable {
         long now = loop.nanoTime();
         // Time for which this process stood still says nothing about the nodes.
         long stoodStill = Math.max(0, now - tickDueNanos);
+        boolean anyOpening = false;
         for (Link link : new LinkedHashSet<>(byAddress.values())) {
+            anyOpening |= !link.isAdmitted();
             if (link.tick(now, stoodStill)) {
                 tickSoon();
             }
         }
-        if (byAddress.size() > 1 && !belongToNode()) {
+        if (byAddress.size() > (anyOpening ? 1 : 2) && !belongToNode()) {
             closeSpares();
         }
     }
 
-    /** A node signs nothing for a connection that has been closed while it waited in the queue. */
+    /** A node signs nothing for a connection that has been closed while it waited in the queue. One is left to fall back on. */
     private void closeSpares() {
-        if (byAddress.values().stream().anyMatch(Link::isInUse)) {
-            for (Link spare : byAddress.values().stream().filter(Link::isSpare).toList()) {
-                spare.closed(new TidewaterException(ErrorCode.UNAVAILABLE, "the connection was not needed"));
+        if (byAddress.values().stream().noneMatch(Link::isInUse)) {
+            return;
+        }
+        List<Link> oldestFirst = byAddress.values().stream().distinct().sorted((a, b) -> Long.signum(a.usedNanos() - b.usedNanos())).toList();
+        long admitted = oldestFirst.stream().filter(Link::isAdmitted).count();
+        for (Link link : oldestFirst) {
+            if (link.isSpare() && (!link.isAdmitted() || admitted-- > 2)) {
+                link.closed(new TidewaterException(ErrorCode.UNAVAILABLE, "the connection was not needed"));
             }
         }
     }

@@ -154,7 +154,7 @@ final class Dispatcher implements Transport.Watcher {
         boolean straight = !mayBeRelayed(pending)
                 || (owner == null && pending.misdirected)
                 || (owner != null
-                        && ((pending.isAppend() ? nodes.isEstablished(owner) : nodes.isConnected(owner))
+                        && ((pending.isAppend() ? nodes.takesAppends(owner) : nodes.isConnected(owner))
                                 || (!nodes.hasAnyOpen() && nodes.isWorthTrying(owner))));
         return straight ? owner : nodes.choose(Set.of(), scheduler.random());
     }
@@ -171,6 +171,7 @@ final class Dispatcher implements Transport.Watcher {
         if (target != null && !resting.containsKey(target) && !wouldOvertake(pending)) {
             contacting(target);
             noteWrite(pending);
+            pending.sentNanos = scheduler.nanoTime();
             var attempt = SecondCopy.ask(transport, scheduler, target, pending.call);
             pending.attempt = attempt;
             attempt.whenCompleteAsync(
@@ -226,6 +227,9 @@ final class Dispatcher implements Transport.Watcher {
         Reply reply = Replies.checked(pending.call, replies);
         if (!(reply instanceof Reply.Failure failure)) {
             calls.remove(pending);
+            if (pending.isAppend()) {
+                shortcuts.stored(pending.sentNanos);
+            }
             pending.result.complete(reply);
         } else if (failure.code().retryable()) {
             refused(pending, target, failure);

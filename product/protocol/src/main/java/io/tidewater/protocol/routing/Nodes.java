@@ -39,6 +39,9 @@ final class Nodes {
     /** Owners that are being dialled in the background, for which no call waits. */
     private final Set<String> shortcuts = new HashSet<>();
 
+    /** Those that were dialled only to be there when the relay fails. They get no append unless they are the relay. */
+    private final Set<String> spares = new HashSet<>();
+
     /** Those that have said hello, silent or not. */
     private final Set<String> established = new HashSet<>();
 
@@ -134,7 +137,41 @@ final class Nodes {
         return shortcuts.remove(owner);
     }
 
-    /** A new connection was made for a reason, so it becomes the relay. */
+    /** Whether all is well, and one node's failure would leave no connection. */
+    boolean wantsSpare() {
+        if (isBehindDoors() || !silent.isEmpty() || !slow.isEmpty()) {
+            return false;
+        }
+        // A connection through a door is established under its node's name too.
+        int count = 0;
+        for (String name : established) {
+            count += gone.contains(name) || doors.contains(Transport.addressOf(name)) ? 0 : 1;
+        }
+        return count == 1;
+    }
+
+    @Nullable
+    String chooseSpare(RandomGenerator random) {
+        List<String> others = live.stream().filter(node -> !isOpen(node)).toList();
+        return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
+    }
+
+    void keepAsSpare(String address) {
+        spares.add(address);
+    }
+
+    /** A spare that is needed as an owner counts as a new connection. */
+    void putToUse(String owner) {
+        if (spares.remove(owner) && connected.contains(owner)) {
+            favourite = owner;
+        }
+    }
+
+    boolean takesAppends(String address) {
+        return established.contains(address) && (!spares.contains(address) || address.equals(favourite));
+    }
+
+    /** A new connection was made for a reason, so it becomes the relay, unless it is a spare. */
     void changed(String address, Health health) {
         lateness |= health == Health.SLOW
                 || (health == Health.UP && silent.contains(address) && established.contains(address));
@@ -152,12 +189,15 @@ final class Nodes {
                     slow.add(address);
                 }
                 if (established.add(address)) {
-                    favourite = address;
+                    favourite = spares.contains(address) ? favourite : address;
                     nodesMissed = 0;
                 }
             }
             case SILENT -> silent.add(address);
-            case BROKEN, UNREACHED -> established.remove(address);
+            case BROKEN, UNREACHED -> {
+                established.remove(address);
+                spares.remove(address);
+            }
         }
         endDial(address);
         if (isOpen(address)) {
@@ -208,20 +248,6 @@ final class Nodes {
 
     boolean isEstablished(String address) {
         return established.contains(address);
-    }
-
-    /** Whether one node's failure would leave no connection, though another node could be dialled. */
-    boolean dependsOnOneNode() {
-        return !isBehindDoors() && established.size() - establishedDoors() < 2;
-    }
-
-    /** A connection through a door is established under its node's name too. */
-    private long establishedDoors() {
-        return doors.isEmpty()
-                ? 0
-                : established.stream()
-                        .filter(name -> doors.contains(Transport.addressOf(name)))
-                        .count();
     }
 
     /** Whether a call can be sent there without a dial. */
@@ -320,7 +346,8 @@ final class Nodes {
     /** Behind a load balancer, all the nodes' own addresses together get as many tries as it does. */
     private int risk(String address) {
         int failures = failuresInARow.getOrDefault(address, 0);
-        if (silent.contains(address) || refusing.contains(address)) {
+        // Nothing is sent to a spare, so only the others can tell that it has frozen.
+        if (silent.contains(address) || refusing.contains(address) || (spares.contains(address) && gone.contains(address))) {
             return TROUBLED + failures;
         } else if (connected.contains(address)) {
             return slow.contains(address) ? 1 : 0;

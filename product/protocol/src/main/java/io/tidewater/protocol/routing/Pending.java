@@ -32,6 +32,7 @@ final class Pending {
     Future<?> attempt;
 
     Scheduler.@Nullable Timer pause;
+    long sentNanos;
     int refusals;
 
     /** Its rows have been sent a second time because a relay was late, which happens only once. */

@@ -12,14 +12,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when an owner is worth a connection of its own. It is dialled in the background, and calls go on through the
+ * Decides when an owner is worth a connection of its own, and when a writer needs a spare. Each is dialled in the background, and calls go on through the
  * relay until it answers, so an address that cannot be reached costs no time. Runs on the scheduler only.
  */
 final class Shortcuts {
     /** A second of this costs a relay about as much as a handshake costs the owner. */
     private static final long LARGE_BYTES_A_SECOND = 256 << 10;
 
-    /** How long a writer makes do with one connection. It grows, since an owner may be out of reach, or have no room. */
+    /** How long a writer goes without a spare. It grows with each try, since a node may be out of reach, or have no room. */
     private static final Backoff ALONE = new Backoff(10_000, 300_000);
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -33,9 +33,12 @@ final class Shortcuts {
     private final Map<String, Long> dialledNanos = new HashMap<>();
     private final Map<String, Long> relayedBytes = new HashMap<>();
     private long countedFromNanos;
-    private int waits;
+    private boolean hasWritten;
+    private long settledNanos;
+    private long settleAfterNanos;
+    private int spareWaits;
+    private long spareWaitNanos;
     private long aloneSinceNanos;
-    private long waitNanos;
     private @Nullable CompletableFuture<?> probe;
 
     Shortcuts(Transport transport, Scheduler scheduler, Nodes nodes) {
@@ -47,33 +50,47 @@ final class Shortcuts {
     }
 
     /**
-     * Told of each write. A job that goes on writing to several owners connects to two of them, since the jobs of a node that
-     * fails would otherwise all shake hands just when the others have least time. That also spreads jobs as their tables are
-     * spread. See journal/decisions/clients/a-second-connection.md.
+     * Told of each write. A job whose relay owns none of its tables moves to a node that does, which spreads jobs as their
+     * tables are spread. It takes minutes over that, unless all jobs have been given the same few URLs.
      */
     void wrote(String owner, int bytes) {
         long now = scheduler.nanoTime();
-        boolean crowded = waits == 0 && nodes.hasFewSeeds();
-        if (waits == 0) {
-            beginWait(now);
+        boolean crowded = !hasWritten && nodes.hasFewSeeds();
+        if (!hasWritten) {
+            hasWritten = true;
+            settledNanos = now;
+            settleAfterNanos = scheduler.random().nextLong(60 * SECOND_NANOS, 300 * SECOND_NANOS);
+            awaitSpare(now);
         }
-        if (!nodes.dependsOnOneNode()) {
+        if (nodes.takesAppends(owner)) {
+            settledNanos = now;
+        } else if (isLarge(owner, bytes, now) || crowded || now - settledNanos >= settleAfterNanos) {
+            settledNanos = now;
+            dial(owner);
+        }
+    }
+
+    /**
+     * Told of each acknowledgement. Without a spare, all the jobs of a node that fails would shake hands just when the others
+     * have least time. So it is dialled while they are prompt. It stays idle, since a second socket to write to costs more than
+     * relaying. See journal/decisions/clients/a-spare-connection.md.
+     */
+    void stored(long sentNanos) {
+        long now = scheduler.nanoTime();
+        if (now - sentNanos > SECOND_NANOS || !nodes.wantsSpare()) {
             aloneSinceNanos = now;
-        }
-        if (!nodes.isEstablished(owner)) {
-            boolean due = now - aloneSinceNanos >= waitNanos;
-            if (due) {
-                beginWait(now);
-            }
-            if (isLarge(owner, bytes, now) || crowded || due) {
-                dial(owner);
+        } else if (hasWritten && now - aloneSinceNanos >= spareWaitNanos) {
+            awaitSpare(now);
+            String spare = nodes.chooseSpare(scheduler.random());
+            if (spare != null && !dial(spare).isDone()) {
+                nodes.keepAsSpare(spare);
             }
         }
     }
 
-    private void beginWait(long now) {
+    private void awaitSpare(long now) {
         aloneSinceNanos = now;
-        waitNanos = ALONE.after(++waits, scheduler.random()).toNanos();
+        spareWaitNanos = ALONE.after(++spareWaits, scheduler.random()).toNanos();
     }
 
     private boolean isLarge(String owner, long bytes, long now) {
@@ -87,6 +104,7 @@ final class Shortcuts {
     /** Ends when the dial has, or at once if none is made. */
     CompletableFuture<?> dial(String owner) {
         long now = scheduler.nanoTime();
+        nodes.putToUse(owner);
         dialledNanos.values().removeIf(then -> now - then >= AGAIN_AFTER_NANOS);
         boolean thrifty = nodes.isAnySlow() && !dials.isFull();
         if (thrifty || nodes.isOpen(owner) || nodes.isGone(owner) || dialledNanos.containsKey(owner) || !dials.take()) {

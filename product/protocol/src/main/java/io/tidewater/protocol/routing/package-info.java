@@ -15,7 +15,7 @@
  *   <li>A connection is closed, and its calls sent again, when a ping is 5 s old and nothing was heard for 5 s. So is
  *       one with no {@code hello} after 5 s, or 20 s once the socket has connected. One on which the node is heard is
  *       never closed for being late, since a new one would cost a handshake and every call a second time.
- *   <li>A connection that has been unused for a minute is closed, if another is in use.
+ *   <li>A connection that has been unused for a minute is closed, if another is in use and a second is left.
  * </ul>
  *
  * <h2>Sending again</h2>
@@ -49,9 +49,13 @@
  *       each other;
  *   <li>the client first writes and its URLs name at most half of the nodes, since jobs that share a URL would share a
  *       relay;
- *   <li>a write is relayed, and the client has been writing over one connection for 5 to 10 s, so that it has another
- *       when that node fails. The time doubles with each such dial, up to five minutes.
+ *   <li>all its writes have been relayed for one to five minutes, so that jobs spread again after nodes have
+ *       restarted.
  * </ul>
+ *
+ * <p>A client that has one connection, and whose appends have each taken under 1 s for 5 to 10 s, also dials any other
+ * node, from the same budget. That spare gets no append until the relay fails, or one of the rules above names it. The time doubles with
+ * each try, up to five minutes.
  *
  * <p>A URL at which a node of another name answers is taken for a load balancer. Until the client has reached a node
  * by its own address, it sends scans there too, and leaves a relay by dialling the same URL again, for up to three
