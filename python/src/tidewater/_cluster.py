@@ -55,7 +55,7 @@ class Nodes:
         self.established: set[str] = set()
         # Owners that are being dialled in the background, for which no call waits.
         self.shortcuts: set[str] = set()
-        # Those that were dialled only to be there when the relay fails. They get no append unless they are the relay.
+        # Connections made ahead of need. Each passes for a node not dialled yet, and a prompt reply for its hello.
         self.spares: set[str] = set()
         self.ever_answered = False
         self.last_fault = ""
@@ -96,19 +96,10 @@ class Nodes:
     @property
     def wants_spare(self) -> bool:
         """Whether all is well, and one node's failure would leave no connection."""
-        if self._is_behind_doors or self.silent or self.slow:
+        if self.spares - self.gone or self._is_behind_doors or self.silent or self.slow:
             return False
         # A connection through a door is established under its node's name too.
-        return sum(name not in self.gone and address_of(name) not in self._doors for name in self.established) == 1
-
-    def put_to_use(self, owner: str) -> None:
-        """A spare that is needed as an owner counts as a new connection."""
-        if owner in self.spares and owner in self.connected:
-            self._favourite = owner
-        self.spares.discard(owner)
-
-    def takes_appends(self, address: str | None) -> bool:
-        return address in self.established and (address not in self.spares or address == self._favourite)
+        return sum(address_of(name) not in self._doors for name in self.established) == 1
 
     def greeted_by(self, name: str) -> None:
         """The name that was dialled has said hello, and the live nodes have just been learned from it."""
@@ -131,7 +122,11 @@ class Nodes:
             self._dialling.add(address)
 
     def changed(self, address: str, health: Health) -> None:
-        """A new connection was made for a reason, so it becomes the relay, unless it is a spare."""
+        """A new connection was made for a reason, so it becomes the relay."""
+        if address in self.spares and health in (Health.UP, Health.SLOW):
+            self._lateness |= address in self.silent
+            self.silent.discard(address)
+            return
         is_back = health is Health.UP and address in self.silent and address in self.established
         self._lateness |= is_back or health is Health.SLOW
         for state in (self.connected, self.silent):
@@ -151,8 +146,7 @@ class Nodes:
                 self.slow.add(address)
             if address not in self.established:
                 self.established.add(address)
-                self._favourite = self._favourite if address in self.spares else address
-                self._nodes_missed = 0
+                self._favourite, self._nodes_missed = address, 0
         self._end_dial(address)
         if self.is_open(address):
             self._returnable.discard(address)
@@ -161,12 +155,19 @@ class Nodes:
         self._nodes_missed += address in self._dialling and address not in self.established and address in self.live
         self._dialling.discard(address)
 
-    def answered(self, address: str) -> None:
-        """Only a reply clears a node's failures, or one that greets and then drops each call would get no pause."""
+    def answered(self, address: str, promptly: bool) -> bool:
+        """Returns whether a spare has come into use. One that is late would be no better than a relay that is slow.
+
+        Only a reply clears a node's failures, or one that greets and then drops each call would get no pause.
+        """
+        if was_spare := address in self.spares and (promptly or not self.established):
+            self.spares.remove(address)
+            self.changed(address, Health.UP)
         self.ever_answered = True
         self._dialling.discard(address)
         del self._failures_in_a_row[address]
         self._refusing.discard(address)
+        return was_spare
 
     def failed(self, address: str, fault: TidewaterError) -> int:
         """Returns how many times in a row the node has now failed."""
@@ -190,7 +191,7 @@ class Nodes:
 
     def is_worth_trying(self, owner: str) -> bool:
         """Whether a first connection may as well go to this owner."""
-        return not (self.is_troubled(owner) or self.is_open(owner) or self._is_behind_doors)
+        return not (self.is_troubled(owner) or self.is_open(owner) or self._is_behind_doors or self.spares - self.gone)
 
     def is_late(self, address: str) -> bool:
         return address in self.silent or address in self.slow
@@ -211,7 +212,10 @@ class Nodes:
         connect to them all.
         """
         candidates = {*self.connected, *self._dialling, *self.silent}
-        if self._may_dial():
+        # Rows would reach a spare at once, and it may be as late as the relay. So only the search for routes tries it.
+        if not avoided and self.established and self.spares - self.gone:
+            candidates -= self.spares
+        elif self._may_dial():
             candidates.update(self.live, self.seeds)
             for door in self.seeds if not self.live and len(self.seeds) == 1 else self._doors:
                 self._add_names_of(door, candidates)
@@ -241,15 +245,16 @@ class Nodes:
     def _risk(self, address: str) -> int:
         """Behind a load balancer, all the nodes' own addresses together get as many tries as it does."""
         failures = self._failures_in_a_row[address]
-        # Nothing is sent to a spare, so only the others can tell that it has frozen.
-        if address in self.silent or address in self._refusing or (address in self.spares and address in self.gone):
+        if address in self.silent or address in self._refusing:
             return _TROUBLED + failures
         if address in self.connected:
             return int(address in self.slow)
         if address in self._dialling and (not failures or self._is_behind_doors):
             return 2
         if not self._is_behind_doors:
-            return _TROUBLED + failures if failures else 3 if address in self.live else 4
+            if address in self.spares and address in self.live:
+                return 3
+            return _TROUBLED + failures if failures else 4 if address in self.live else 5
         if address_of(address) in self._doors:
             return _TROUBLED - 2 + failures
         return _TROUBLED + failures + (-1 if address in self.seeds else self._nodes_missed)

@@ -23,6 +23,7 @@ _REFUSALS_THROUGH_A_RELAY = 6
 # A checkpoint's call is sent once more if a node sits on it. Other calls may be large or have an order.
 _COPIED_OPS = ("seal", "watch")
 _COPY_AFTER_S = 10
+_PROMPT_S = 1
 
 
 @dataclass(eq=False, slots=True)
@@ -80,7 +81,7 @@ class Router:
         # Runs from when another cluster's node answers, until one of this client's own does.
         self._stranger_timer: asyncio.TimerHandle | None = None
         self._nodes = Nodes(seeds, random)
-        self.shortcuts = Shortcuts(transport, self._nodes, random)
+        self.shortcuts = Shortcuts(transport, self._nodes, random, self.answered)
         self._table = RouteTable()
         self._search = RouteSearch(self, transport, self._nodes, random)
         # In the order in which they were made, which is the order in which those that move together are sent.
@@ -129,6 +130,13 @@ class Router:
             self._loop.call_later(_FIRST_CONTACT_S, self._leave_first_contact, address)
         self._contact_begun = True
         self._nodes.contacting(address)
+
+    def answered(self, address: str, sent_at: float) -> None:
+        if self._nodes.answered(address, self._is_prompt(sent_at)):
+            self._loop.call_soon(self._reconsider)
+
+    def _is_prompt(self, sent_at: float) -> bool:
+        return self._loop.time() - sent_at < _PROMPT_S
 
     def _leave_first_contact(self, address: str) -> None:
         if not self._nodes.ever_answered and not self._nodes.is_troubled(address):
@@ -201,7 +209,7 @@ class Router:
         owner, nodes = pending.owner, self._nodes
         if owner is None and pending.misdirected:
             return None
-        if nodes.takes_appends(owner) if pending.is_append else owner in nodes.connected:
+        if owner in (nodes.established if pending.is_append else nodes.connected):
             return owner
         is_first = owner is not None and not nodes.has_any_open and nodes.is_worth_trying(owner)
         return owner if is_first else nodes.choose()
@@ -247,10 +255,10 @@ class Router:
         if isinstance(fault, TidewaterError):
             self._broke(pending, target, fault)
             return
-        self._nodes.answered(target)
+        self.answered(target, pending.sent_at)
         if (reply := reply_of(pending.call, attempt.result()))["result"] != "error":
             if pending.is_append:
-                self.shortcuts.stored(pending.sent_at)
+                self.shortcuts.stored(self._is_prompt(pending.sent_at))
             pending.result.set_result(reply)
         elif (refusal := TidewaterError.from_reply(reply)).code.retryable:
             pending.report(refusal)

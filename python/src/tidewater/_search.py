@@ -8,7 +8,7 @@ from typing import Protocol
 from ._cluster import Nodes
 from ._errors import TidewaterError
 from ._protocol import ROUTES, Message, Transport, reply_of
-from ._timing import RETRY, Backoff
+from ._timing import RETRY, Backoff, now
 
 _SPACING = Backoff(1.0, 30.0)
 
@@ -22,6 +22,10 @@ class Stuck(Protocol):
 
     def contacting(self, address: str) -> None:
         """Told of each node that something is sent to."""
+        ...
+
+    def answered(self, address: str, sent_at: float) -> None:
+        """Told of each node that replies."""
         ...
 
     def fail_unrouted(self, cause: TidewaterError) -> None: ...
@@ -72,12 +76,12 @@ class RouteSearch:
             self._asked.add(address)
             self._calls.contacting(address)
             self._question = self._transport.send(address, ROUTES)
-            self._question.add_done_callback(partial(self._answered, address))
+            self._question.add_done_callback(partial(self._answered, address, now()))
         # A node that is slow to answer is not given up, but the next is asked beside it.
         self._rounds += 1
         self._look_after(_SPACING.after(self._rounds + 1, self._random))
 
-    def _answered(self, address: str, question: asyncio.Future[Message]) -> None:
+    def _answered(self, address: str, sent_at: float, question: asyncio.Future[Message]) -> None:
         if question.cancelled():
             return
         try:
@@ -87,7 +91,7 @@ class RouteSearch:
             if question is self._question:
                 self._failed(address, fault)
             return
-        self._nodes.answered(address)
+        self._calls.answered(address, sent_at)
         self._calls.learned(None, reply)
         if not self._calls.stuck_at():
             self.stop()

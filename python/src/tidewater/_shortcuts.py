@@ -6,6 +6,7 @@ reached costs no time.
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from random import Random
 
@@ -21,8 +22,16 @@ _AGAIN_AFTER_S = 5
 _PROBE_PATIENCE_S = 0.3
 
 
+def _succeeded(question: asyncio.Future[Message]) -> bool:
+    """Nobody waits for it, and asyncio would log a failure that was never looked at."""
+    return not question.cancelled() and question.exception() is None
+
+
 class Shortcuts:
-    def __init__(self, transport: Transport, nodes: Nodes, random: Random) -> None:
+    def __init__(
+        self, transport: Transport, nodes: Nodes, random: Random, answered: Callable[[str, float], None]
+    ) -> None:
+        self._answered = answered
         self._transport = transport
         self._nodes = nodes
         self._dials = Ration(8, 20)
@@ -48,26 +57,26 @@ class Shortcuts:
         if self._settled_at is None:
             self._settled_at = time
             self._await_spare(time)
-        if self._nodes.takes_appends(owner):
+        if owner in self._nodes.established:
             self._settled_at = time
         elif self._is_large(owner, size, time) or crowded or time - self._settled_at >= self._settle_after:
             self._settled_at = time
             self.dial(owner)
 
-    def stored(self, sent_at: float) -> None:
+    def stored(self, promptly: bool) -> None:
         """Told of each acknowledgement.
 
         Without a spare, all the jobs of a node that fails would shake hands just when the others have least time. So it
         is dialled while they are prompt.
         """
         time = now()
-        if time - sent_at > 1 or not self._nodes.wants_spare:
+        if not promptly or not self._nodes.wants_spare:
             self._alone_since = time
         elif self._spare_waits and time - self._alone_since >= self._spare_wait:
             self._await_spare(time)
-            others = [node for node in self._nodes.live if not self._nodes.is_open(node)]
-            if others and self.dial(spare := self._random.choice(others)) is not None:
-                self._nodes.spares.add(spare)
+            if others := [node for node in self._nodes.live if not self._nodes.is_open(node)]:
+                self._nodes.spares.add(spare := self._random.choice(others))
+                self._transport.send(spare, ROUTES).add_done_callback(_succeeded)
 
     def _await_spare(self, time: float) -> None:
         self._spare_waits += 1
@@ -84,7 +93,6 @@ class Shortcuts:
         """Returns what ends when the dial has, if one is made."""
         self._dialled_at = {each: then for each, then in self._dialled_at.items() if now() - then < _AGAIN_AFTER_S}
         nodes = self._nodes
-        nodes.put_to_use(owner)
         if nodes.slow and not self._dials.is_full:
             return None
         if nodes.is_open(owner) or owner in nodes.gone or owner in self._dialled_at or not self._dials.take():
@@ -92,13 +100,13 @@ class Shortcuts:
         self._dialled_at[owner] = now()
         nodes.shortcuts.add(owner)
         question = self._transport.send(owner, ROUTES)
-        question.add_done_callback(partial(self._ended, owner))
+        question.add_done_callback(partial(self._ended, owner, now()))
         return question
 
-    def _ended(self, owner: str, question: asyncio.Future[Message]) -> None:
+    def _ended(self, owner: str, sent_at: float, question: asyncio.Future[Message]) -> None:
+        if _succeeded(question):
+            self._answered(owner, sent_at)
         self._nodes.shortcuts.discard(owner)
-        if not question.cancelled():
-            question.exception()  # Nobody waits for it, and asyncio would log a failure that was never looked at.
 
     async def way_to(self, node: str) -> tuple[str, list[str]]:
         """Where a plain request for that node should go, and which nodes may then be serving it."""

@@ -156,6 +156,27 @@ class LinksTest {
     }
 
     @Test
+    void ofTheConnectionsThatAreLongUnusedTheNewestIsKept() {
+        List<String> closed = new ArrayList<>();
+        links.watch((address, health) -> {
+            if (health == Health.BROKEN) {
+                closed.add(address);
+            }
+        });
+        var late = append("job", 1);
+        for (String other : List.of("b", "c")) {
+            links.send(other, List.of(new Call.GetStatus()));
+            clock.runFor(Duration.ofMillis(100));
+            socket().say(new Frame.Answer(1, new Reply.Done()));
+        }
+        sockets.add(sockets.remove(0));
+
+        keepAlive(late, true);
+
+        assertThat(closed).containsExactly("b");
+    }
+
+    @Test
     void aSeedThatIsAnotherNameForANodeSharesItsConnection() {
         links.send("load-balancer", List.of(new Call.GetStatus()));
         clock.runFor(Duration.ZERO);

@@ -30,6 +30,8 @@ final class Dispatcher implements Transport.Watcher {
     /** The pauses between these add up to about 4 s, which outlasts a takeover. Then the relay itself is suspected. */
     private static final int REFUSALS_THROUGH_A_RELAY = 6;
 
+    private static final Duration PROMPT = Duration.ofSeconds(1);
+
     final Shortcuts shortcuts;
     private final Transport transport;
     private final Scheduler scheduler;
@@ -54,7 +56,7 @@ final class Dispatcher implements Transport.Watcher {
         this.scheduler = scheduler;
         this.nodes = nodes;
         this.relayed = relayed;
-        this.shortcuts = new Shortcuts(transport, scheduler, nodes);
+        this.shortcuts = new Shortcuts(this, transport, scheduler, nodes);
         this.search = new RouteSearch(this, transport, scheduler, nodes);
     }
 
@@ -76,6 +78,17 @@ final class Dispatcher implements Transport.Watcher {
         }
         contactBegun = true;
         nodes.contacting(address);
+    }
+
+    /** Told of each node that replies. */
+    void answered(String address, long sentNanos) {
+        if (nodes.answered(address, isPrompt(sentNanos))) {
+            scheduler.execute(() -> reconsider(Duration.ZERO));
+        }
+    }
+
+    private boolean isPrompt(long sentNanos) {
+        return scheduler.nanoTime() - sentNanos < PROMPT.toNanos();
     }
 
     void withdraw(Pending pending) {
@@ -154,7 +167,7 @@ final class Dispatcher implements Transport.Watcher {
         boolean straight = !mayBeRelayed(pending)
                 || (owner == null && pending.misdirected)
                 || (owner != null
-                        && ((pending.isAppend() ? nodes.takesAppends(owner) : nodes.isConnected(owner))
+                        && ((pending.isAppend() ? nodes.isEstablished(owner) : nodes.isConnected(owner))
                                 || (!nodes.hasAnyOpen() && nodes.isWorthTrying(owner))));
         return straight ? owner : nodes.choose(Set.of(), scheduler.random());
     }
@@ -223,12 +236,12 @@ final class Dispatcher implements Transport.Watcher {
             broke(pending, target, TidewaterException.from(thrown));
             return;
         }
-        nodes.answered(target);
+        answered(target, pending.sentNanos);
         Reply reply = Replies.checked(pending.call, replies);
         if (!(reply instanceof Reply.Failure failure)) {
             calls.remove(pending);
             if (pending.isAppend()) {
-                shortcuts.stored(pending.sentNanos);
+                shortcuts.stored(isPrompt(pending.sentNanos));
             }
             pending.result.complete(reply);
         } else if (failure.code().retryable()) {

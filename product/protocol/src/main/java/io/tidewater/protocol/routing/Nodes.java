@@ -39,7 +39,7 @@ final class Nodes {
     /** Owners that are being dialled in the background, for which no call waits. */
     private final Set<String> shortcuts = new HashSet<>();
 
-    /** Those that were dialled only to be there when the relay fails. They get no append unless they are the relay. */
+    /** Connections that were made ahead of need. Each passes for a node that is not dialled yet, and a prompt reply for its hello. */
     private final Set<String> spares = new HashSet<>();
 
     /** Those that have said hello, silent or not. */
@@ -113,11 +113,6 @@ final class Nodes {
                 : doors.stream().min(Comparator.comparingInt(this::risk)).orElse(null);
     }
 
-    @Nullable
-    String anyUnopened() {
-        return live.stream().filter(node -> !isOpen(node)).findFirst().orElse(null);
-    }
-
     /** Something is sent to the address, which dials it unless it is open. */
     void contacting(String address) {
         if (!isOpen(address)) {
@@ -139,40 +134,31 @@ final class Nodes {
 
     /** Whether all is well, and one node's failure would leave no connection. */
     boolean wantsSpare() {
-        if (isBehindDoors() || !silent.isEmpty() || !slow.isEmpty()) {
+        if (hasSpare() || isBehindDoors() || !silent.isEmpty() || !slow.isEmpty()) {
             return false;
         }
         // A connection through a door is established under its node's name too.
-        int count = 0;
-        for (String name : established) {
-            count += gone.contains(name) || doors.contains(Transport.addressOf(name)) ? 0 : 1;
-        }
-        return count == 1;
+        return established.stream().filter(name -> !doors.contains(Transport.addressOf(name))).count() == 1;
     }
 
-    @Nullable
-    String chooseSpare(RandomGenerator random) {
-        List<String> others = live.stream().filter(node -> !isOpen(node)).toList();
-        return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
+    private boolean hasSpare() {
+        return !gone.containsAll(spares);
     }
 
-    void keepAsSpare(String address) {
+    List<String> unopened() {
+        return live.stream().filter(node -> !isOpen(node)).toList();
+    }
+
+    void beginSpare(String address) {
         spares.add(address);
     }
 
-    /** A spare that is needed as an owner counts as a new connection. */
-    void putToUse(String owner) {
-        if (spares.remove(owner) && connected.contains(owner)) {
-            favourite = owner;
-        }
-    }
-
-    boolean takesAppends(String address) {
-        return established.contains(address) && (!spares.contains(address) || address.equals(favourite));
-    }
-
-    /** A new connection was made for a reason, so it becomes the relay, unless it is a spare. */
+    /** A new connection was made for a reason, so it becomes the relay. */
     void changed(String address, Health health) {
+        if (spares.contains(address) && (health == Health.UP || health == Health.SLOW)) {
+            lateness |= silent.remove(address);
+            return;
+        }
         lateness |= health == Health.SLOW
                 || (health == Health.UP && silent.contains(address) && established.contains(address));
         connected.remove(address);
@@ -189,7 +175,7 @@ final class Nodes {
                     slow.add(address);
                 }
                 if (established.add(address)) {
-                    favourite = spares.contains(address) ? favourite : address;
+                    favourite = address;
                     nodesMissed = 0;
                 }
             }
@@ -211,12 +197,20 @@ final class Nodes {
         }
     }
 
-    /** Only a reply clears a node's failures, or one that greets and then drops each call would get no pause. */
-    void answered(String address) {
+    /**
+     * Only a reply clears a node's failures, or one that greets and then drops each call would get no pause. Returns whether a
+     * spare has come into use. One that is late would be no better than a relay that is slow.
+     */
+    boolean answered(String address, boolean promptly) {
+        boolean wasSpare = (promptly || established.isEmpty()) && spares.remove(address);
+        if (wasSpare) {
+            changed(address, Health.UP);
+        }
         everAnswered = true;
         dialling.remove(address);
         failuresInARow.remove(address);
         refusing.remove(address);
+        return wasSpare;
     }
 
     /** Returns how many times in a row the node has now failed. */
@@ -264,7 +258,7 @@ final class Nodes {
 
     /** Whether a first connection may as well go to this owner. */
     boolean isWorthTrying(String owner) {
-        return !isTroubled(owner) && !isOpen(owner) && !isBehindDoors();
+        return !isTroubled(owner) && !isOpen(owner) && !isBehindDoors() && !hasSpare();
     }
 
     /** The connections that cannot free a stuck call. Through a load balancer each has two names, so none is a new one. */
@@ -305,7 +299,10 @@ final class Nodes {
         var candidates = new LinkedHashSet<>(connected);
         candidates.addAll(dialling);
         candidates.addAll(silent);
-        if (mayDial()) {
+        // Rows would reach a spare at once, and it may be as late as the relay. So only the search for routes tries it.
+        if (avoided.isEmpty() && !established.isEmpty() && hasSpare()) {
+            candidates.removeAll(spares);
+        } else if (mayDial()) {
             candidates.addAll(live);
             candidates.addAll(seeds);
             (live.isEmpty() && seeds.size() == 1 ? seeds : doors).forEach(door -> addNamesOf(door, candidates));
@@ -346,8 +343,7 @@ final class Nodes {
     /** Behind a load balancer, all the nodes' own addresses together get as many tries as it does. */
     private int risk(String address) {
         int failures = failuresInARow.getOrDefault(address, 0);
-        // Nothing is sent to a spare, so only the others can tell that it has frozen.
-        if (silent.contains(address) || refusing.contains(address) || (spares.contains(address) && gone.contains(address))) {
+        if (silent.contains(address) || refusing.contains(address)) {
             return TROUBLED + failures;
         } else if (connected.contains(address)) {
             return slow.contains(address) ? 1 : 0;
@@ -358,6 +354,9 @@ final class Nodes {
                     ? TROUBLED - 2 + failures
                     : TROUBLED + failures + (seeds.contains(address) ? -1 : nodesMissed);
         }
-        return failures > 0 ? TROUBLED + failures : live.contains(address) ? 3 : 4;
+        if (!live.contains(address)) {
+            return failures > 0 ? TROUBLED + failures : 5;
+        }
+        return spares.contains(address) ? 3 : failures > 0 ? TROUBLED + failures : 4;
     }
 }

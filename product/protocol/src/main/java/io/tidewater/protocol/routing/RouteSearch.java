@@ -91,13 +91,14 @@ final class RouteSearch {
     private void ask(String address) {
         asked.add(address);
         dispatcher.contacting(address);
+        long sentNanos = scheduler.nanoTime();
         var sent = Replies.ask(transport, address, ROUTES);
         question = sent;
         sent.whenCompleteAsync(
                 (replies, thrown) -> {
                     Reply reply = thrown == null ? Replies.checked(ROUTES, replies) : Reply.Failure.of(thrown);
                     if (reply instanceof Reply.Routes routes) {
-                        nodes.answered(address);
+                        dispatcher.answered(address, sentNanos);
                         dispatcher.learned(null, routes);
                         if (dispatcher.stuckAt().isEmpty()) {
                             stop();

@@ -26,6 +26,7 @@ final class Shortcuts {
     private static final long AGAIN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final Duration PROBE_PATIENCE = Duration.ofMillis(300);
 
+    private final Dispatcher dispatcher;
     private final Transport transport;
     private final Scheduler scheduler;
     private final Nodes nodes;
@@ -41,7 +42,8 @@ final class Shortcuts {
     private long aloneSinceNanos;
     private @Nullable CompletableFuture<?> probe;
 
-    Shortcuts(Transport transport, Scheduler scheduler, Nodes nodes) {
+    Shortcuts(Dispatcher dispatcher, Transport transport, Scheduler scheduler, Nodes nodes) {
+        this.dispatcher = dispatcher;
         this.transport = transport;
         this.scheduler = scheduler;
         this.nodes = nodes;
@@ -62,7 +64,7 @@ final class Shortcuts {
             settleAfterNanos = scheduler.random().nextLong(60 * SECOND_NANOS, 300 * SECOND_NANOS);
             awaitSpare(now);
         }
-        if (nodes.takesAppends(owner)) {
+        if (nodes.isEstablished(owner)) {
             settledNanos = now;
         } else if (isLarge(owner, bytes, now) || crowded || now - settledNanos >= settleAfterNanos) {
             settledNanos = now;
@@ -75,15 +77,17 @@ final class Shortcuts {
      * have least time. So it is dialled while they are prompt. It stays idle, since a second socket to write to costs more than
      * relaying. See journal/decisions/clients/a-spare-connection.md.
      */
-    void stored(long sentNanos) {
+    void stored(boolean promptly) {
         long now = scheduler.nanoTime();
-        if (now - sentNanos > SECOND_NANOS || !nodes.wantsSpare()) {
+        if (!promptly || !nodes.wantsSpare()) {
             aloneSinceNanos = now;
         } else if (hasWritten && now - aloneSinceNanos >= spareWaitNanos) {
             awaitSpare(now);
-            String spare = nodes.chooseSpare(scheduler.random());
-            if (spare != null && !dial(spare).isDone()) {
-                nodes.keepAsSpare(spare);
+            List<String> others = nodes.unopened();
+            if (!others.isEmpty()) {
+                String spare = others.get(scheduler.random().nextInt(others.size()));
+                nodes.beginSpare(spare);
+                Replies.ask(transport, spare, RouteSearch.ROUTES);
             }
         }
     }
@@ -104,7 +108,6 @@ final class Shortcuts {
     /** Ends when the dial has, or at once if none is made. */
     CompletableFuture<?> dial(String owner) {
         long now = scheduler.nanoTime();
-        nodes.putToUse(owner);
         dialledNanos.values().removeIf(then -> now - then >= AGAIN_AFTER_NANOS);
         boolean thrifty = nodes.isAnySlow() && !dials.isFull();
         if (thrifty || nodes.isOpen(owner) || nodes.isGone(owner) || dialledNanos.containsKey(owner) || !dials.take()) {
@@ -113,7 +116,9 @@ final class Shortcuts {
         dialledNanos.put(owner, now);
         nodes.beginShortcut(owner);
         return Replies.ask(transport, owner, RouteSearch.ROUTES)
-                .handleAsync((replies, thrown) -> nodes.endShortcut(owner), scheduler);
+                .handleAsync((replies, thrown) -> {
+ if (thrown == null) { dispatcher.answered(owner, now); }
+ return nodes.endShortcut(owner); }, scheduler);
     }
 
     /** Where a plain request for that node should go: to the node, unless only a load balancer can be reached. */
@@ -122,7 +127,7 @@ final class Shortcuts {
             return Futures.completed(knownWayTo(node));
         }
         if (probe == null) {
-            String other = nodes.isOpen(node) ? nodes.anyUnopened() : node;
+            String other = nodes.isOpen(node) ? nodes.unopened().stream().findFirst().orElse(null) : node;
             probe = other == null ? Futures.done() : Futures.anyOf(dial(other), scheduler.sleep(PROBE_PATIENCE));
         }
         return probe.thenApply(done -> knownWayTo(node));

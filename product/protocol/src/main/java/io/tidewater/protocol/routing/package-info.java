@@ -53,9 +53,10 @@
  *       restarted.
  * </ul>
  *
- * <p>A client that has one connection, and whose appends have each taken under 1 s for 5 to 10 s, also dials any other
- * node, from the same budget. That spare gets no append until the relay fails, or one of the rules above names it. The time doubles with
- * each try, up to five minutes.
+ * <p>A client that has one connection, and whose appends have each taken under 1 s for 5 to 10 s, dials any other node
+ * as a spare. The time doubles with each try, up to five minutes. The spare stays idle, and takes the calls at once
+ * if the last connection breaks. If the relay is late, the spare is asked for the routes in place of a dial, and becomes
+ * the relay if it answers within 1 s.
  *
  * <p>A URL at which a node of another name answers is taken for a load balancer. Until the client has reached a node
  * by its own address, it sends scans there too, and leaves a relay by dialling the same URL again, for up to three

@@ -116,6 +116,24 @@ class TroubleTest {
     }
 
     @Test
+    void aKillInABurstHoldsUpNoAppendForAHandshake() {
+        var rig = new Rig(3);
+        Duration intoTheBurst = Duration.ofSeconds(Rig.BURST - Rig.START).plusMillis(200);
+
+        Figures figures = rig.run(() -> rig.world.after(intoTheBurst, rig.node(1)::kill));
+
+        assertThat(figures.appendP99(OTHERS)).isLessThan(ORDINARY_APPEND / 2);
+    }
+
+    @Test
+    void aHalfStarvedMachineDoesNotMakeABurstsTail() {
+        var rig = new Rig(NODES);
+        rig.node(1).host().withhold(0.5);
+
+        assertThat(rig.run(() -> {}).burstP99()).isLessThan(1.5 * calmBurst(NODES));
+    }
+
+    @Test
     void aNodeThatStuttersIsRelieved() {
         assertRelievedAndReplaced(node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
     }
