@@ -172,3 +172,20 @@ async def test_a_connection_that_crawls_is_called_slow_and_kept(node: Node) -> N
 
     assert not reply.done()
     assert (node.dials, [health for _, health in node.health]) == (1, [Health.UP, Health.SLOW])
+
+
+@on_a_fake_clock
+async def test_of_the_connections_that_are_long_unused_the_newest_is_kept(node: Node) -> None:
+    sockets = {"a": node, "b": Node(), "c": Node()}
+    node.links = Links(lambda address, accepted: sockets[address].dial(address, accepted))
+    node.links.watcher = node
+    late = node.append("job", 1)
+    for other in "bc":
+        question = node.links.send(other, {"op": "status"})
+        await asyncio.sleep(0.1)
+        sockets[other].say(Kind.REPLY, 1, b'{"result": "done"}')
+        await question
+
+    await node.keep_alive_until(late, pings=True)
+
+    assert [address for address, health in node.health if health is Health.CLOSED] == ["b"]

@@ -187,7 +187,10 @@ public final class Links implements Lanes, AutoCloseable {
         if (byAddress.values().stream().noneMatch(Link::isInUse)) {
             return;
         }
-        List<Link> oldestFirst = byAddress.values().stream().distinct().sorted((a, b) -> Long.signum(a.usedNanos() - b.usedNanos())).toList();
+        List<Link> oldestFirst = byAddress.values().stream()
+                .distinct()
+                .sorted((a, b) -> Long.signum(a.usedNanos() - b.usedNanos()))
+                .toList();
         long admitted = oldestFirst.stream().filter(Link::isAdmitted).count();
         for (Link link : oldestFirst) {
             if (link.isSpare() && (!link.isAdmitted() || admitted-- > 2)) {

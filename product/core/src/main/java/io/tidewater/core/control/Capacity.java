@@ -52,7 +52,9 @@ public final class Capacity {
         double nearest = STEP * Math.max(1, Math.round(measuredShare / STEP));
         if (Math.abs(measuredShare - share) > MOST_ERROR && nearest != share) {
             share = nearest;
-            LOG.info("this machine gets about {}% of its cores from its host, and asks for shards to match", Math.round(100 * share));
+            LOG.info(
+                    "this machine gets about {}% of its cores from its host, and asks for shards to match",
+                    Math.round(100 * share));
         }
     }
 }

@@ -44,7 +44,8 @@ class CapacityTest {
 
     private void pass(int seconds, int workedMillis, int withheldMillis) {
         for (int second = 0; second < seconds; second++) {
-            time = new ProcessorTime(time.worked().plusMillis(workedMillis), time.withheld().plusMillis(withheldMillis));
+            time = new ProcessorTime(
+                    time.worked().plusMillis(workedMillis), time.withheld().plusMillis(withheldMillis));
             capacity.measure();
         }
     }

@@ -138,7 +138,10 @@ final class Nodes {
             return false;
         }
         // A connection through a door is established under its node's name too.
-        return established.stream().filter(name -> !doors.contains(Transport.addressOf(name))).count() == 1;
+        return established.stream()
+                        .filter(name -> !doors.contains(Transport.addressOf(name)))
+                        .count()
+                == 1;
     }
 
     private boolean hasSpare() {

@@ -116,9 +116,14 @@ final class Shortcuts {
         dialledNanos.put(owner, now);
         nodes.beginShortcut(owner);
         return Replies.ask(transport, owner, RouteSearch.ROUTES)
-                .handleAsync((replies, thrown) -> {
- if (thrown == null) { dispatcher.answered(owner, now); }
- return nodes.endShortcut(owner); }, scheduler);
+                .handleAsync(
+                        (replies, thrown) -> {
+                            if (thrown == null) {
+                                dispatcher.answered(owner, now);
+                            }
+                            return nodes.endShortcut(owner);
+                        },
+                        scheduler);
     }
 
     /** Where a plain request for that node should go: to the node, unless only a load balancer can be reached. */
@@ -127,7 +132,8 @@ final class Shortcuts {
             return Futures.completed(knownWayTo(node));
         }
         if (probe == null) {
-            String other = nodes.isOpen(node) ? nodes.unopened().stream().findFirst().orElse(null) : node;
+            String other =
+                    nodes.isOpen(node) ? nodes.unopened().stream().findFirst().orElse(null) : node;
             probe = other == null ? Futures.done() : Futures.anyOf(dial(other), scheduler.sleep(PROBE_PATIENCE));
         }
         return probe.thenApply(done -> knownWayTo(node));

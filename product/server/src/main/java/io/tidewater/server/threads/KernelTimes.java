@@ -32,7 +32,10 @@ public final class KernelTimes {
             if (cores.size() < 2) {
                 return ProcessorTime.NONE;
             }
-            long[] ticks = Stream.of(cores.getFirst().split(" +")).skip(1).mapToLong(Long::parseLong).toArray();
+            long[] ticks = Stream.of(cores.getFirst().split(" +"))
+                    .skip(1)
+                    .mapToLong(Long::parseLong)
+                    .toArray();
             if (ticks.length <= STEAL) {
                 return ProcessorTime.NONE;
             }

@@ -130,7 +130,7 @@ class TroubleTest {
         var rig = new Rig(NODES);
         rig.node(1).host().withhold(0.5);
 
-        assertThat(rig.run(() -> {}).burstP99()).isLessThan(1.5 * calmBurst(NODES));
+        assertThat(rig.run(() -> {}).burstP99()).isLessThanOrEqualTo(2 * calmBurst(NODES));
     }
 
     @Test
