@@ -33,6 +33,7 @@ Engine, node and store shared three cores of a busy machine, with TLS. Rows have
 An epoch of 2,000 rows takes 0.1 s in 3 tasks, and 1.3 to 1.8 s in 200. Each task makes a client of its own. Sharing one might save 1 s of that, but would keep a token after its file had changed.
 
 A Flink SQL job of 1,000 rows took 1.1 s, against 0.4 s into `blackhole`. One of 10 million took 9.5 and 12.1 s, against 3.7 and 3.8. The worker then used 15 to 16 s of CPU instead of 8, and the node 8 to 13.
+A profile showed no one hot spot in the sink. Part of the difference is serializing, since Flink did not chain the writer to `datagen`. It does chain it to a file source.
 
 ## Flink's numbers
 
