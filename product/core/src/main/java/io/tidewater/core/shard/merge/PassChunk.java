@@ -8,6 +8,10 @@ import java.util.List;
 
 /** As much of a pass's rows as is read and made into files at a time. */
 record PassChunk(int number, List<PackRange> packed, List<LoggedRows> logged) {
+    long loggedBytes() {
+        return logged.stream().mapToLong(LoggedRows::sizeBytes).sum();
+    }
+
     /** Cuts the rows into pieces of at most this size, unless one range or batch alone is larger. */
     static List<PassChunk> cut(List<Generation> generations, long mostBytes) {
         var cutter = new Object() {

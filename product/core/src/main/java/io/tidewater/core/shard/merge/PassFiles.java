@@ -1,5 +1,8 @@
 package io.tidewater.core.shard.merge;
 
+import io.tidewater.core.port.BlockCodec;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -25,6 +28,9 @@ import java.util.stream.IntStream;
  */
 final class PassFiles {
     private static final int PIECES_AT_ONCE = 4;
+
+    /** So many logged rows take a core some 20 ms, and several times that in a burst. No such pass leaves pages raw. */
+    private static final long SIDE_BY_SIDE_BYTES = 4 << 20;
 
     /** Until the commit, a file's details are copied into a manifest and a log record, through buffers that double. */
     private static final int DETAIL_COPIES = 6;
@@ -96,13 +102,27 @@ final class PassFiles {
                 .thenComposeAsync(
                         ranges -> {
                             List<Block> blocks = UnmergedRows.blocksOf(ranges, piece.logged());
-                            return memory.take(
-                                    UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES),
-                                    () -> Step.of(lake.join(table, blocks, prefix, pieceCount, effort)),
-                                    worker);
+                            Function<List<Block>, Step> join =
+                                    rows -> Step.of(lake.join(table, rows, prefix, pieceCount, effort));
+                            long decodingBytes =
+                                    UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES);
+                            return decodingBytes == 0 && piece.loggedBytes() >= SIDE_BY_SIDE_BYTES
+                                    ? encodeSideBySide(table, blocks, worker).thenApply(join)
+                                    : memory.take(decodingBytes, () -> join.apply(blocks), worker);
                         },
                         worker);
         return store(first, Futures.done(), keyPrefix, worker, memory).whenComplete((_, _) -> memory.giveBack());
+    }
+
+    /** Encodes the logged rows as a pack would, a run to a slice. The thread that ends last goes on with them all. */
+    private CompletableFuture<List<Block>> encodeSideBySide(TableDefinition table, List<Block> blocks, Executor slices) {
+        BlockCodec codec = context.env().lake().blocks();
+        return Futures.all(Block.runs(blocks).stream()
+                        .map(run -> run.getFirst().form() == Block.Form.BATCH
+                                ? Futures.supplyAsync(() -> codec.encode(table, run), slices)
+                                : Futures.completed(run))
+                        .toList())
+                .thenApply(runs -> runs.stream().flatMap(List::stream).toList());
     }
 
     /**
