@@ -174,8 +174,9 @@ final class ChunkWriter {
         int written = 0;
         for (Finished each : finished) {
             out.write(work.pages.array(), written, each.after - written);
-            out.write(each.pages.array(), each.pages.arrayOffset(), each.pages.remaining());
-            storedBytes += each.pages.remaining();
+            ByteBuffer pages = each.pages;
+            out.write(pages.array(), pages.arrayOffset(), pages.remaining());
+            storedBytes += pages.remaining();
             written = each.after;
         }
         out.write(work.pages.array(), written, dataBytes - written);

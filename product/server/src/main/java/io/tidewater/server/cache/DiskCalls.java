@@ -2,7 +2,7 @@ package io.tidewater.server.cache;
 
 import io.tidewater.api.time.Futures;
 import java.time.Duration;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -26,9 +26,15 @@ final class DiskCalls {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
     private static final int THREADS = 32;
 
-    private record Begun<T>(T otherwise, CompletableFuture<T> answer, long latestNanos) {
-        void giveUp() {
-            answer.complete(otherwise);
+    /** A call that nobody waits for. */
+    private static final class Begun {
+        final long latestNanos = System.nanoTime() + PATIENCE.toNanos();
+        final CompletableFuture<?> made;
+        final Runnable giveUp;
+
+        Begun(CompletableFuture<?> made, Runnable giveUp) {
+            this.made = made;
+            this.giveUp = giveUp;
         }
     }
 
@@ -40,7 +46,7 @@ final class DiskCalls {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("cache-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
-    private final Map<CompletableFuture<?>, Begun<?>> unanswered = new ConcurrentHashMap<>();
+    private final Set<Begun> unanswered = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isWatching = new AtomicBoolean();
     private final AtomicInteger overdue = new AtomicInteger();
 
@@ -62,17 +68,18 @@ final class DiskCalls {
             return Futures.completed(otherwise);
         }
         CompletableFuture<T> made = Futures.supplyAsync(call, threads);
-        var begun = new Begun<>(otherwise, Futures.<T>pending(), System.nanoTime() + PATIENCE.toNanos());
-        unanswered.put(made, begun);
+        CompletableFuture<T> answer = Futures.pending();
+        var begun = new Begun(made, () -> answer.complete(otherwise));
+        unanswered.add(begun);
         watch();
         made.whenComplete((result, failure) -> {
-            unanswered.remove(made);
+            unanswered.remove(begun);
             if (failure != null) {
                 LOG.warn("A call to the cache's disk failed", failure.getCause());
             }
-            begun.answer.complete(failure == null ? result : otherwise);
+            answer.complete(failure == null ? result : otherwise);
         });
-        return begun.answer;
+        return answer;
     }
 
     /** One timer serves all calls. A timer for each would wake its thread twice a call, which takes longer than most reads. */
@@ -85,14 +92,14 @@ final class DiskCalls {
 
     private void leaveOverdue() {
         isWatching.set(false);
-        unanswered.forEach((made, begun) -> {
+        for (Begun begun : unanswered) {
             if (System.nanoTime() - begun.latestNanos < 0) {
                 watch();
-            } else if (unanswered.remove(made, begun)) {
-                leave(made);
-                begun.giveUp();
+            } else if (unanswered.remove(begun)) {
+                leave(begun.made);
+                begun.giveUp.run();
             }
-        });
+        }
     }
 
     /** For a call that must be made even if the disk hangs, though it is then not waited for. */
