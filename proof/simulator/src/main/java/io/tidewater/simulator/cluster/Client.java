@@ -2,6 +2,7 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.DefinitionChange;
@@ -94,7 +95,11 @@ public final class Client {
     }
 
     public CompletableFuture<TableDefinition> createTable(TableName table, int tablets) {
-        return tables.create(table, Rows.FIRST_SCHEMA, tablets, List.of()).thenApply(Reply.Table::definition);
+        return createTable(table, Rows.FIRST_SCHEMA, tablets);
+    }
+
+    public CompletableFuture<TableDefinition> createTable(TableName table, Schema schema, int tablets) {
+        return tables.create(table, schema, tablets, List.of()).thenApply(Reply.Table::definition);
     }
 
     public CompletableFuture<List<TableName>> list() {

@@ -28,6 +28,8 @@ public final class Rows {
     /** What a row with a wrong value is reduced to. No writer sends it. */
     public static final long DAMAGED = -1;
 
+    private static final int BALLAST_BYTES = 16 << 10;
+
     private Rows() {}
 
     public static Schema withAnotherColumn(Schema schema, String author) {
@@ -50,6 +52,11 @@ public final class Rows {
     public static RowBatch batch(Schema schema, long firstId, int count) {
         if (schema.field(1).type().equals(Type.TIMESTAMPTZ)) {
             return timed(schema, LongStream.range(firstId, firstId + count).toArray());
+        }
+        if (schema.equals(HEAVY_SCHEMA)) {
+            return RowBatch.concat(LongStream.range(firstId, firstId + count)
+                    .mapToObj(id -> heavy(schema, id, new byte[BALLAST_BYTES]))
+                    .toList());
         }
         RowBatchBuilder rows = RowBatch.builder(schema, count);
         int width = schema.highestId();

@@ -1,8 +1,5 @@
 package io.tidewater.core.shard.merge;
 
-import io.tidewater.core.port.BlockCodec;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -10,6 +7,7 @@ import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.shard.context.ShardContext;
@@ -20,6 +18,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -115,7 +115,8 @@ final class PassFiles {
     }
 
     /** Encodes the logged rows as a pack would, a run to a slice. The thread that ends last goes on with them all. */
-    private CompletableFuture<List<Block>> encodeSideBySide(TableDefinition table, List<Block> blocks, Executor slices) {
+    private CompletableFuture<List<Block>> encodeSideBySide(
+            TableDefinition table, List<Block> blocks, Executor slices) {
         BlockCodec codec = context.env().lake().blocks();
         return Futures.all(Block.runs(blocks).stream()
                         .map(run -> run.getFirst().form() == Block.Form.BATCH
