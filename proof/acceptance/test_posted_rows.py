@@ -123,7 +123,7 @@ def answer_to(frail: FrailCluster, table: str, key: str, row: dict[str, float]) 
 def test_a_repeat_from_before_a_change_and_a_restore_is_not_sent_to_a_new_key(frail: FrailCluster) -> None:
     frail.start_nodes()
     frail.run("table", "create", TABLE, "--columns", "id int, price float, old int")
-    posts = {"exact": {"id": 7}, "rounded": {"price": 0.1}, "renamed": {"old": 1}}
+    posts: dict[str, dict[str, float]] = {"exact": {"id": 7}, "rounded": {"price": 0.1}, "renamed": {"old": 1}}
     assert {answer_to(frail, TABLE, key, row) for key, row in posts.items()} == {"stored"}
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
         client.widen_column(TABLE, "price", "double")

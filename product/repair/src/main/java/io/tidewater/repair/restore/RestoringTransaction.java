@@ -23,7 +23,7 @@ public final class RestoringTransaction {
         return PREFIX + source.id();
     }
 
-    /** @param backup absent if the source is a cluster */
+    /** Without a backup, the source is a cluster. */
     public static String cursorOf(@Nullable String backup, long rowsCounted) {
         return Objects.requireNonNullElse(backup, "a cluster") + AFTER_SOURCE + rowsCounted;
     }

@@ -24,7 +24,7 @@ public record SavedKey(long high, long low, long untilMillis, int schemaId, long
         return new SavedKey(key.high(), key.low(), key.untilMillis(), schemaId, digest == null ? 0 : digest);
     }
 
-    /** @param lastSchemaId that of the table which has this key */
+    /** Takes the last schema's id of the table that has this key. */
     public KeyState state(int lastSchemaId) {
         return new KeyState(high, low, untilMillis, inDoubt() ? null : digest, schemaId != lastSchemaId);
     }
