@@ -41,12 +41,18 @@ public final class ShardLog {
     private static final long RECORD_OVERHEAD_BYTES = 256;
 
     /** So many waiting bytes are worth a write of their own. */
-    private static final long FULL_BYTES = MAX_OBJECT_BYTES / 2;
+    private static final long FULL_BYTES = MAX_OBJECT_BYTES / 4;
 
     /** Several times what a write should take. One more may then go out, so that its records do not wait twice. */
     private static final Duration LATE = Duration.ofMillis(250);
 
-    static final int MOST_IN_FLIGHT = 4;
+    /** Behind a write that has taken this long, further full ones would only take connections. */
+    private static final Duration STUCK = LATE.multipliedBy(4);
+
+    /** A connection carries about 80 MB a second, and each write waits for the slowest before it. */
+    static final int MOST_IN_FLIGHT = 8;
+
+    private static final int RECENT_WRITES = 4;
 
     /** Whether a record may wait for others to share its write. */
     public enum Pace {
@@ -110,7 +116,7 @@ public final class ShardLog {
     private boolean ending;
     private boolean flushQueued;
     private int urgent;
-    private long writesSinceLate = MOST_IN_FLIGHT;
+    private long writesSinceLate = RECENT_WRITES;
     private long heldBytes;
     private long waitingBytes;
     private long lastWriteBytes;
@@ -312,7 +318,7 @@ public final class ShardLog {
 
     /** Whether a write is late, or one of the last few was. */
     public boolean hasBeenLate() {
-        return writesSinceLate < MOST_IN_FLIGHT || waitingForStore().compareTo(LATE) >= 0;
+        return writesSinceLate < RECENT_WRITES || waitingForStore().compareTo(LATE) >= 0;
     }
 
     /** The size of the largest object in flight, or else of the last. */
@@ -381,7 +387,7 @@ public final class ShardLog {
             return OptionalLong.empty();
         }
         long now = env.loop().nanoTime();
-        if (waitingBytes >= FULL_BYTES) {
+        if (waitingBytes >= FULL_BYTES && segment.waited().compareTo(STUCK) < 0) {
             return OptionalLong.of(0);
         }
         if (sending.isEmpty()) {

@@ -112,7 +112,7 @@ public record Settings(
         private int mergesPerVersion = 1;
         private Duration rewriteWait = Duration.ofSeconds(5);
         private long mergeBytes = 16L << 20;
-        private long passBytes = 64L << 20;
+        private long passBytes = 256L << 20;
         private boolean overlapCommits = true;
         private long memoryBytes = 2L << 30;
         private long tabletBacklogBytes = 2L << 30;

@@ -13,18 +13,27 @@ import io.tidewater.core.runtime.ManualLoop;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.store.Bucket;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** When a log writes, on a store that answers at once. */
+/** When a log writes, on a store that answers at once or never. */
 class BeatTest {
     private static final ShardId SHARD = ShardId.root(0, 1);
 
     private final ManualLoop loop = new ManualLoop();
     private final List<Long> writtenAtMillis = new ArrayList<>();
+    private final Set<Object> held = new HashSet<>();
+    private boolean holdsWrites;
     private ShardLog log;
 
     @BeforeEach
@@ -34,7 +43,7 @@ class BeatTest {
         var claim = new LogObject(SHARD.name(), 1, 1, 0, List.of(new LogRecord.Claim("http://node", "owner")));
         bucket.put(Keys.log(SHARD, 1), claim.encode());
         manifest.apply(claim);
-        var env = new Environment(loop, loop, loop, loop, 1, new RetryingStore(bucket, loop), null, null, null, null);
+        var env = new Environment(loop, loop, loop, loop, 1, new RetryingStore(holding(bucket), loop), null, null, null, null);
         log = new ShardLog(manifest, env, new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
         log.onApplied(() -> writtenAtMillis.add(loop.millis));
     }
@@ -58,6 +67,44 @@ class BeatTest {
         submitAt(ShardLog.Pace.NOW, 37, 40, 90);
 
         assertThat(writtenAtMillis).containsExactly(37L, 40L, 90L);
+    }
+
+    @Test
+    void fullWritesGoOutSideBySideUpToEight() {
+        holdsWrites = true;
+
+        fillEvery(10, 12);
+
+        assertThat(held).hasSize(8);
+    }
+
+    @Test
+    void butNotBehindOneThatIsStuck() {
+        holdsWrites = true;
+
+        fillEvery(400, 8);
+
+        assertThat(held).hasSize(3);
+    }
+
+    private void fillEvery(long millis, int times) {
+        var tablet = new TabletRef(TableName.parse("web.clicks"), "t", 0);
+        var rows = new LogRecord.Append(tablet, "job", 1, 0, 0, 0, null, 1, new byte[4 << 20], null);
+        for (int i = 0; i < times; i++) {
+            log.submit(rows, ShardLog.Pace.GATHER);
+            loop.advance(millis);
+        }
+    }
+
+    private Bucket holding(Bucket bucket) {
+        return (Bucket) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Bucket.class}, (_, method, arguments) -> {
+                    if (holdsWrites && method.getName().equals("putIfAbsent")) {
+                        held.add(arguments[0]);
+                        return new CompletableFuture<>();
+                    }
+                    return method.invoke(bucket, arguments);
+                });
     }
 
     private void submitAt(ShardLog.Pace pace, long... times) {

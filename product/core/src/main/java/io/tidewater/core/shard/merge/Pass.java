@@ -43,7 +43,7 @@ final class Pass {
                 context,
                 reader,
                 tablet,
-                PassChunk.cut(generations, context.settings().passBytes() / 2));
+                PassChunk.cut(generations, PassChunk.mostBytes(context.settings())));
     }
 
     CompletableFuture<Void> run(Workers.Worker worker, Runnable encoded) {

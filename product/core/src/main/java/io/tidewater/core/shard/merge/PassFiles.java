@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
  * of each file once it is stored. Used once, on the loop.
  */
 final class PassFiles {
-    private static final int PIECES_AT_ONCE = 4;
+    /** More than there are cores, since a piece spends as long going up as being encoded. */
+    static final int PIECES_AT_ONCE = 8;
 
     /** So many logged rows take a core some 20 ms, and several times that in a burst. No such pass leaves pages raw. */
     private static final long SIDE_BY_SIDE_BYTES = 4 << 20;
