@@ -2,27 +2,27 @@ package io.tidewater.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.ManualLoop;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
-import io.tidewater.api.table.TableName;
-import io.tidewater.core.format.record.TabletRef;
-import io.tidewater.store.Bucket;
 import java.lang.reflect.Proxy;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,8 @@ class BeatTest {
         var claim = new LogObject(SHARD.name(), 1, 1, 0, List.of(new LogRecord.Claim("http://node", "owner")));
         bucket.put(Keys.log(SHARD, 1), claim.encode());
         manifest.apply(claim);
-        var env = new Environment(loop, loop, loop, loop, 1, new RetryingStore(holding(bucket), loop), null, null, null, null);
+        var env = new Environment(
+                loop, loop, loop, loop, 1, new RetryingStore(holding(bucket), loop), null, null, null, null);
         log = new ShardLog(manifest, env, new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
         log.onApplied(() -> writtenAtMillis.add(loop.millis));
     }

@@ -175,14 +175,16 @@ class FloodTest {
     void aNamespaceGainsLittleByFloodingManyTables() {
         List<Writer> many = writersOf("many.t", 40);
         List<Writer> few = writersOf("few.t", 5);
-        many.forEach(writer -> writer.send(60));
-        few.forEach(writer -> writer.send(400));
+        many.forEach(writer -> writer.send(250));
+        few.forEach(writer -> writer.send(1000));
         packSlowly(10);
         int manyBefore = storedBy(many);
         int fewBefore = storedBy(few);
 
         packSlowly(20);
 
+        assertThat(many).as("no writer has run dry").allMatch(writer -> writer.stored < writer.sent);
+        assertThat(few).allMatch(writer -> writer.stored < writer.sent);
         assertThat((storedBy(many) - manyBefore) / (double) (storedBy(few) - fewBefore))
                 .isBetween(0.5, 3.0);
     }

@@ -12,6 +12,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Host;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -119,7 +120,8 @@ class LoadedPlacementTest {
         long load = 200L * BATCH.length / 30;
         assertThat(busiestShardOf(owner).load()).isBetween(load * 9 / 10, load * 11 / 10);
 
-        story.pass(5);
+        // Waits are told after 5 s, and after 6 the held log is blamed instead.
+        story.world.runFor(Duration.ofMillis(4500));
         assertThat(busiestShardOf(owner).problem()).contains("appends to load.greedy have waited");
 
         queue.lift();

@@ -278,7 +278,9 @@ public final class Merger {
         public long bytes() {
             Generations rows = tablet.generations();
             return Math.min(
-                    Math.min(context.settings().passBytes(), PassFiles.PIECES_AT_ONCE * PassChunk.mostBytes(context.settings())),
+                    Math.min(
+                            context.settings().passBytes(),
+                            PassFiles.PIECES_AT_ONCE * PassChunk.mostBytes(context.settings())),
                     rows.unmergedBytes() - (triggeredThrough == rows.open() ? 0 : rows.openBytes()));
         }
 

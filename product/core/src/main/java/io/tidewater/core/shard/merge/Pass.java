@@ -40,10 +40,7 @@ final class Pass {
             generations.add(generation);
         }
         this.output = new PassFiles(
-                context,
-                reader,
-                tablet,
-                PassChunk.cut(generations, PassChunk.mostBytes(context.settings())));
+                context, reader, tablet, PassChunk.cut(generations, PassChunk.mostBytes(context.settings())));
     }
 
     CompletableFuture<Void> run(Workers.Worker worker, Runnable encoded) {

@@ -25,7 +25,9 @@ record PassChunk(int number, List<PackRange> packed, List<LoggedRows> logged) {
         long total = 0;
         for (Generation generation : generations) {
             total += generation.packed().stream().mapToLong(PackRange::length).sum()
-                    + generation.logged().stream().mapToLong(LoggedRows::sizeBytes).sum();
+                    + generation.logged().stream()
+                            .mapToLong(LoggedRows::sizeBytes)
+                            .sum();
         }
         long evenBytes = Math.ceilDiv(total, Math.max(1, Math.ceilDiv(total, mostBytes)));
         var cutter = new Object() {

@@ -28,7 +28,9 @@ class PassChunkTest {
     private static List<Integer> mebibytesOfPieces(int mebibytes) {
         var ranges = Collections.nCopies(mebibytes, new PackRange("pack", 0, 1 << 20));
         var rows = new Generation(1, mebibytes, (long) mebibytes << 20, 0, ranges, List.of());
-        return PassChunk.cut(List.of(rows), PassChunk.mostBytes(Settings.builder().build())).stream()
+        return PassChunk.cut(
+                        List.of(rows), PassChunk.mostBytes(Settings.builder().build()))
+                .stream()
                 .map(piece -> piece.packed().size())
                 .toList();
     }
