@@ -20,7 +20,7 @@ public interface BaseCopier {
 
     /**
      * Stores a first version of {@code table}, with this version's files, their sequence numbers and its timeline. The
-     * same arguments give the same objects.
+     * same arguments give the same objects. A run that finds a file lost writes other bytes, so keys must depend on those too.
      */
     CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target);
 

@@ -4,6 +4,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BaseCopier;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -36,29 +37,32 @@ public final class ToyCopier implements BaseCopier {
     @Override
     public CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target) {
         return origin.fetch(base.metadataKey()).thenApply(Metadata::decode).thenCompose(old -> {
-            String key = target.keyFor(base.metadataKey());
-            return Futures.all(filesOf(old).stream().map(target::copy).toList())
-                    .thenApply(kept -> IntStream.range(0, kept.size())
-                            .filter(kept::get)
-                            .boxed()
-                            .toList())
-                    .thenCompose(kept -> target.store(
-                            key,
-                            new Metadata(
-                                            table.id(),
-                                            old.schemaId(),
-                                            kept.stream()
-                                                    .map(old.files()::get)
-                                                    .map(target::keyFor)
-                                                    .toList(),
-                                            old.added(),
-                                            old.sequence(),
-                                            kept.stream().map(old.stamps()::get).toList(),
-                                            old.removed(),
-                                            List.of())
-                                    .encode()))
-                    .thenApply(
-                            _ -> new BaseTable(key, null, base.snapshotId(), base.wantsMaintenance(), base.timeline()));
+            return Futures.all(filesOf(old).stream().map(target::copy).toList()).thenCompose(copied -> {
+                List<Integer> kept = IntStream.range(0, copied.size())
+                        .filter(copied::get)
+                        .boxed()
+                        .toList();
+                byte[] version = new Metadata(
+                                table.id(),
+                                old.schemaId(),
+                                kept.stream()
+                                        .map(old.files()::get)
+                                        .map(target::keyFor)
+                                        .toList(),
+                                old.added(),
+                                old.sequence(),
+                                kept.stream().map(old.stamps()::get).toList(),
+                                old.removed(),
+                                List.of())
+                        .encode();
+                String key = target.keyFor(base.metadataKey())
+                        .replace(
+                                ToyLake.METADATA_SUFFIX,
+                                "-" + Integer.toHexString(Arrays.hashCode(version)) + ToyLake.METADATA_SUFFIX);
+                return target.store(key, version)
+                        .thenApply(_ ->
+                                new BaseTable(key, null, base.snapshotId(), base.wantsMaintenance(), base.timeline()));
+            });
         });
     }
 
