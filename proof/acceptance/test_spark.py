@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
@@ -192,6 +193,49 @@ clicks = spark.readStream.schema("url string, id long").option("maxFilesPerTrigg
         resume()
 
 
+@pytest.mark.parametrize("table", ["by_option", "by_name"])
+def test_a_copied_checkpoint_folder_and_a_table_that_was_made_again(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, table: str
+) -> None:
+    secured.create(f"web.{table}", "id long")
+    (tmp_path / "source").mkdir()
+
+    def run(folder: str, new_id: int, **options: Any) -> None:
+        (tmp_path / f"source/{new_id}.json").write_text(json.dumps({"id": new_id}))
+        session = spark.newSession()
+        if table == "by_name":
+            session.conf.set("spark.sql.streaming.checkpointLocation", str(tmp_path))
+            options["queryName"] = folder
+        else:
+            options["checkpointLocation"] = str(tmp_path / folder)
+        writer = session.readStream.schema("id long").json(str(tmp_path / "source")).writeStream.format("tidewater")
+        writer.options(**options).trigger(availableNow=True).start(f"web.{table}").awaitTermination()
+
+    run("first", 0)
+    shutil.copytree(tmp_path / "first", tmp_path / "copy")
+    run("first", 1)
+    # The copy's next epoch has the number of a stored one, and a row more.
+    with pytest.raises(Exception, match=f"at epoch 1, but web.{table} has that epoch with other input"):
+        run("copy", 2)
+    assert ids_of(client, f"web.{table}") == [0, 1]
+
+    secured.run("table", "drop", f"web.{table}", "--yes")
+    secured.create(f"web.{table}", "id long")
+    with pytest.raises(Exception, match="has none of its epochs.* accept-epoch to 2"):
+        run("first", 3, **{"accept-epoch": 1})
+    run("first", 4, **{"accept-epoch": 2})
+    assert ids_of(client, f"web.{table}") == [2, 3, 4]
+
+
+def test_a_continuous_trigger_is_refused(spark: SparkSession, secured: SecuredCluster, tmp_path: Path) -> None:
+    secured.create("web.ticks", "value long, timestamp timestamptz")
+    ticks = spark.readStream.format("rate").option("numPartitions", 1).load().writeStream.format("tidewater")
+    query = ticks.trigger(continuous="1 second").start("web.ticks", checkpointLocation=str(tmp_path))
+
+    with pytest.raises(Exception, match="use another trigger"):
+        query.awaitTermination(PATIENCE_S)
+
+
 def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secured: SecuredCluster) -> None:
     secured.create("web.types", EVERY_TYPE)
     frame = spark.sql("""select
@@ -218,6 +262,7 @@ def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secur
         ("id, cast(x'ff' as string) url", {}, 'column "url": the text is not valid UTF-8'),
         ("id", {"tokn": "x"}, 'there is no option "tokn"'),
         ("id", {"token": "wrong-0123456789abcdef"}, "TidewaterException: .*token"),
+        ("id", {"once": ""}, "the option once is empty"),
         ("id", {"mode": "overwrite"}, "set the option replace"),
         ("id", {"replace": "id > 0"}, "needs the mode overwrite"),
     ],

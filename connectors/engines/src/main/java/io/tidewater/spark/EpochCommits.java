@@ -3,6 +3,14 @@ package io.tidewater.spark;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
@@ -11,17 +19,22 @@ import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits each epoch of a query with its number as the cursor.
+ * Commits each epoch of a query, with its number and a digest of its input as the cursor.
  *
  * @param name holds the query's id, which lasts as long as its checkpoint folder, and so as long as its epochs' numbers
  */
-record EpochCommits(
-        Target target,
-        StructType schema,
-        String name,
-        @Nullable String replace) implements StreamingWrite {
+record EpochCommits(Target target, StructType schema, String name, Map<String, String> options)
+        implements StreamingWrite {
+    static final String ACCEPT_EPOCH = "accept-epoch";
+    static final String FOLDER = "checkpointlocation";
+    static final String QUERY_NAME = "queryname";
+
     @Override
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
+        if (Boolean.parseBoolean(SparkSession.active().sparkContext().getLocalProperty("__is_continuous_processing"))) {
+            throw Target.refusal(
+                    "use another trigger, since a continuous one cannot replay an epoch with the same rows");
+        }
         return new Tasks(target, schema, info.numPartitions());
     }
 
@@ -33,17 +46,54 @@ record EpochCommits(
     /** Spark replays only its last epoch with the same input. An epoch from further back would cover other rows than it did. */
     @Override
     public void commit(long epoch, WriterCommitMessage[] messages) {
+        String input = inputOf(epoch);
         try (Tidewater client = target.connect()) {
             var holder = new Holder(client, target.table(), name);
-            String cursor = holder.cursor();
-            long stored = cursor == null ? epoch - 1 : Long.parseLong(cursor);
-            if (stored == epoch - 1) {
-                holder.commit(Tasks.outputs(messages), Long.toString(epoch), replace);
-            } else if (stored != epoch) {
-                throw Target.refusal("the query is at epoch " + epoch + ", but " + target + " has its rows up to epoch "
-                        + stored + ", so going on would " + (stored > epoch ? "store rows twice" : "leave rows out")
-                        + ". To accept that, run `tidewater transaction delete " + target + " " + name + "`");
+            String[] cursor = Objects.requireNonNullElse(holder.cursor(), "-1").split(" ", 2);
+            long stored = Long.parseLong(cursor[0]);
+            if (stored == epoch && (cursor.length == 1 || input == null || cursor[1].equals(input))) {
+                return;
             }
+            if (stored != epoch - 1 && !Long.toString(epoch).equals(options.get(ACCEPT_EPOCH))) {
+                throw Target.refusal("the query is at epoch " + epoch + ", but " + target + mismatch(stored, epoch)
+                        + ". To accept that, set the option " + ACCEPT_EPOCH + " to " + epoch);
+            }
+            holder.commit(
+                    Tasks.outputs(messages),
+                    epoch + (input == null ? "" : " " + input),
+                    options.get(SparkWrite.REPLACE));
+        }
+    }
+
+    private static String mismatch(long stored, long epoch) {
+        if (stored == epoch) {
+            return " has that epoch with other input, as from a copy of the checkpoint folder, so going on would store"
+                    + " rows twice";
+        }
+        return (stored < 0 ? " has none of its epochs" : " has its rows up to epoch " + stored) + ", so going on would "
+                + (stored > epoch ? "store rows twice" : "leave rows out");
+    }
+
+    /**
+     * Spark fixes an epoch's offsets and its time in a file before it runs it. A replay uses that file, whereas a copy of the
+     * folder, or one that has lost the file, writes another. Spark gives a sink no other way to tell these apart.
+     *
+     * @return null if Spark has drawn the folder's name, and so will not use it again
+     */
+    private @Nullable String inputOf(long epoch) {
+        SparkSession spark = SparkSession.active();
+        String folder = options.get(FOLDER);
+        String shared = spark.conf().get("spark.sql.streaming.checkpointLocation", null);
+        if (folder == null && (shared == null || !options.containsKey(QUERY_NAME))) {
+            return null;
+        }
+        var file = new Path(
+                folder == null ? new Path(shared, options.get(QUERY_NAME)) : new Path(folder), "offsets/" + epoch);
+        try (InputStream in =
+                file.getFileSystem(spark.sessionState().newHadoopConf()).open(file)) {
+            return UUID.nameUUIDFromBytes(in.readAllBytes()).toString();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 

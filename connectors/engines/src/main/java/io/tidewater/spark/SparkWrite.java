@@ -4,32 +4,29 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskWriter;
+import java.util.Map;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
-import org.jspecify.annotations.Nullable;
 
 /** One write, or one epoch of a query, while the driver plans it. What cannot succeed is refused here, before any task runs. */
-record SparkWrite(
-        Target target,
-        LogicalWriteInfo info,
-        @Nullable String once,
-        @Nullable String replace,
-        boolean overwrites) implements SupportsTruncate, Write {
+record SparkWrite(Target target, LogicalWriteInfo info, Map<String, String> options, boolean overwrites)
+        implements SupportsTruncate, Write {
     static final String ONCE = "once";
     static final String REPLACE = "replace";
 
     @Override
     public WriteBuilder truncate() {
-        return new SparkWrite(target, info, once, replace, true);
+        return new SparkWrite(target, info, options, true);
     }
 
     /** Spark does not say whether the user means the whole table or only the frame's partitions, so the user must. */
     @Override
     public Write build() {
+        String replace = options.get(REPLACE);
         if (overwrites != (replace != null)) {
             throw Target.refusal(
                     overwrites
@@ -48,15 +45,20 @@ record SparkWrite(
 
     @Override
     public BatchWrite toBatch() {
-        return new BatchCommit(target, info.schema(), once, replace);
+        String once = options.get(ONCE);
+        // As from a variable that is not set. Every write but the first would be skipped.
+        if (once != null && once.isBlank()) {
+            throw Target.refusal("the option once is empty. Give it a text that names this write");
+        }
+        return new BatchCommit(target, info.schema(), once, options.get(REPLACE));
     }
 
     @Override
     public StreamingWrite toStreaming() {
-        if (once != null) {
+        if (options.get(ONCE) != null) {
             throw Target.refusal("leave out the option once, since a query stores each epoch once anyway");
         }
-        return new EpochCommits(target, info.schema(), "spark/" + info.queryId(), replace);
+        return new EpochCommits(target, info.schema(), "spark/" + info.queryId(), options);
     }
 
     @Override

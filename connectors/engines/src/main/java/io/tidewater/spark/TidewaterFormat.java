@@ -19,7 +19,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 /** {@code format("tidewater")}, for {@code write} and {@code writeStream}. */
 public final class TidewaterFormat implements DataSourceRegister, SessionConfigSupport {
     /** Spark passes on the options that are meant for itself. */
-    private static final Set<String> SPARKS_OWN = Set.of("checkpointlocation", "queryname");
+    private static final Set<String> SPARKS_OWN = Set.of(EpochCommits.FOLDER, EpochCommits.QUERY_NAME);
 
     @Override
     public String shortName() {
@@ -48,12 +48,16 @@ public final class TidewaterFormat implements DataSourceRegister, SessionConfigS
             throw Target.refusal("leave out partitionBy, since the table has its own partitioning");
         }
         var options = new HashMap<>(new CaseInsensitiveStringMap(given));
-        options.keySet().removeAll(SPARKS_OWN);
         String path = options.remove("path");
         if (path != null && options.put("table", path) != null) {
             throw Target.refusal("name the table either as the path or with the option table");
         }
-        return new Destination(Target.of(options, List.of(SparkWrite.ONCE, SparkWrite.REPLACE)), schema, options);
+        var own = new HashMap<>(options);
+        own.keySet().removeAll(SPARKS_OWN);
+        Target target = Target.of(own, List.of(SparkWrite.ONCE, SparkWrite.REPLACE, EpochCommits.ACCEPT_EPOCH));
+        // Spark prints what holds these in its plans and errors.
+        options.remove("token");
+        return new Destination(target, schema, options);
     }
 
     /** It shows Spark the frame's own columns, and matches them to the table's itself. */
@@ -80,7 +84,7 @@ public final class TidewaterFormat implements DataSourceRegister, SessionConfigS
 
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-            return new SparkWrite(target, info, options.get(SparkWrite.ONCE), options.get(SparkWrite.REPLACE), false);
+            return new SparkWrite(target, info, options, false);
         }
 
         @Override
