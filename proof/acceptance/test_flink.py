@@ -157,7 +157,7 @@ def test_a_savepoint_is_continued_once_unless_the_job_may_rewind(
     flink.cancel(first)
 
     flink.save(rival, "checkpoints")
-    with pytest.raises(JobFailed, match="another job has written to web.forks from the same savepoint"):
+    with pytest.raises(JobFailed, match="web.forks has other rows in the place of this checkpoint's"):
         flink.wait_for(rival, "FINISHED")
     with pytest.raises(JobFailed, match="web.forks has rows from later checkpoints"):
         flink.wait_for(clicks.start(1, saved, options=options), "FINISHED")
@@ -168,6 +168,50 @@ def test_a_savepoint_is_continued_once_unless_the_job_may_rewind(
     clicks.wait_for_rereading(2)
     flink.save(rewound, "stop")
     assert clicks.stored() == sorted([*range(400), *range(200, 400)])
+
+
+def test_a_savepoint_whose_commit_a_failover_has_replaced(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.replaced", "id long not null")
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.replaced"}
+    clicks = Clicks(flink, client, "web.replaced", tmp_path)
+    job = clicks.start(1, restarts=100, options=options)
+    clicks.send()
+    saved = flink.save(job, "savepoints")["location"]
+
+    # A failover does not go by a savepoint, so the same job gives that commit's number to more rows.
+    flink.processes["worker"].kill()
+    clicks.forget_marks()
+    flink.start_worker()
+    clicks.wait_for_rereading(2)
+    clicks.send()
+    clicks.store(job)
+    flink.cancel(job)
+
+    job = clicks.start(1, saved, options=options)
+    with pytest.raises(JobFailed, match="web.replaced has other rows in the place of this checkpoint's"):
+        flink.wait_for(job, "FINISHED")
+    clicks.check()
+
+
+def test_columns_change_while_a_savepoint_holds_rows(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.changed", "id int not null, note string")
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.changed"}
+    clicks = Clicks(flink, client, "web.changed", tmp_path)
+    job = clicks.start(1, options=options)
+    clicks.send()
+    saved = flink.save(job, "savepoints")["location"]
+    flink.cancel(job)
+
+    secured.run("table", "widen-column", "web.changed", "id", "long")
+    secured.run("table", "drop-column", "web.changed", "note", "--yes")
+    secured.run("table", "add-column", "web.changed", "note", "int")
+
+    flink.save(clicks.start(1, saved, options=options), "stop")
+    clicks.check()
 
 
 @pytest.mark.parametrize(
@@ -182,6 +226,17 @@ def test_the_sql_recipe_stores_its_rows_when_the_input_ends(
     flink.wait_for(flink.submit(settings, sql=aimed(recipe("sql"), secured)), "FINISHED")
 
     assert ids_of(client, "web.visits") == sorted([*before, 1, 2])
+
+
+def test_a_job_whose_rows_would_never_be_committed_is_refused(
+    flink: Flink, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    with pytest.raises(JobFailed, match="turn on checkpoints"):
+        flink.submit({}, folder=tmp_path, marks=tmp_path)
+
+    no_last_checkpoint = CHECKPOINTS | {"execution.checkpointing.checkpoints-after-tasks-finish": False}
+    with pytest.raises(JobFailed, match="turn on .*checkpoints-after-tasks-finish"):
+        flink.submit(no_last_checkpoint, sql=aimed(recipe("sql"), secured))
 
 
 def insert(flink: Flink, secured: SecuredCluster, table: str, columns: str, rows: str, **more: str) -> None:

@@ -10,8 +10,8 @@ They are one module and one jar, since two would need a third for what they shar
 | | transaction's name | cursor |
 | --- | --- | --- |
 | a Spark write | drawn, and deleted afterwards; or from the option `once` | `done` |
-| a Spark query | its id, which lasts as long as its checkpoint folder | the epoch |
-| a Flink job | drawn when the first job's graph is built, and kept in state | a count of commits, and the submission that made the last |
+| a Spark query | its id, which lasts as long as its checkpoint folder | the epoch, and a digest of its input |
+| a Flink job | drawn when the first job's graph is built, and kept in state | a count of commits, and the submission and checkpoint that made the last |
 
 Every commit opens its name, reads the cursor and then commits, which is a compare-and-set. So a zombie driver or committer can at worst make its successor try again.
 
@@ -43,11 +43,12 @@ A profile showed no one hot spot in the sink. Part of the difference is serializ
 - **An older savepoint is refused.** With a bare count as the cursor, its job would reuse numbers and have new rows skipped without a word. With a new name it would double rows without a word.
   The gatherer checks at its start, and the submission in the cursor catches two jobs that start from one savepoint together. `allow-rewind` takes a new name.
 
+[An independent model-run test](../../bugs/clients/engines-skip-other-rows.md) found that these numbers alone were too little.
+
 ## Left out
 
 - `overwrite` without a filter. Spark asks for the same truncation when the user has set dynamic partition overwrite, and means only the frame's partitions.
 - Creating tables, SQL `INSERT` through Spark's catalog, dead letters, and Flink's updates and deletes.
-- Spark cannot tell a table that has lost all of a query's epochs from a query that has changed its sink, so it goes on in both cases.
 - The client's threads never end, so a jar that each Flink job brings keeps its class loader alive. The manual says to put it in `lib/`.
 
 ## Testing

@@ -2,6 +2,7 @@ package io.tidewater.engine;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -54,8 +55,15 @@ public final class Holder {
                 throw new TidewaterException(
                         ErrorCode.NO_SUCH_TABLE, "these rows were written for an earlier table called " + table.name());
             } else if (output instanceof TaskOutput.Carried carried) {
-                Schema schema = table.schemas().get(carried.schemaId());
-                client.await(append.apply(carried.doubles() ? schema.withDoubles() : schema, carried.rows()));
+                Schema own = table.schemas().get(carried.schemaId());
+                Schema latest = carried.doubles() ? table.schema().withDoubles() : table.schema();
+                byte[] rows = carried.rows();
+                // Like staged rows, they predate any change of columns. A node would refuse them for good after some.
+                if (carried.schemaId() != table.schemaId()) {
+                    rows = BatchCodec.encode(BatchCodec.decode(carried.doubles() ? own.withDoubles() : own, rows)
+                            .project(latest));
+                }
+                client.await(append.apply(latest, rows));
             } else {
                 parts.add(Part.parse(((TaskOutput.Staged) output).part()));
             }

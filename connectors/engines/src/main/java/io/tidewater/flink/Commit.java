@@ -13,19 +13,21 @@ record Commit(String table, String name, Cursor cursor, List<TaskOutput> outputs
     /**
      * @param number counts the name's commits from 1
      * @param job the submission that made the commit. Two that are restored from one savepoint use the same numbers
+     * @param checkpoint the one that made the commit, or 0 at the end of the input. A job that fails over uses a savepoint's
+     *     numbers again, but never its checkpoint's id
      */
-    record Cursor(long number, String job) {
+    record Cursor(long number, String job, long checkpoint) {
         static Cursor parse(@Nullable String text) {
             if (text == null) {
-                return new Cursor(0, "");
+                return new Cursor(0, "", 0);
             }
-            int space = text.indexOf(' ');
-            return new Cursor(Long.parseLong(text.substring(0, space)), text.substring(space + 1));
+            String[] words = text.split(" ", 3);
+            return new Cursor(Long.parseLong(words[0]), words[1], Long.parseLong(words[2]));
         }
 
         @Override
         public String toString() {
-            return number + " " + job;
+            return number + " " + job + " " + checkpoint;
         }
     }
 }

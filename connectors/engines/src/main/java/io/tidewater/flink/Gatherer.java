@@ -78,20 +78,21 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
 
     @Override
     public void prepareSnapshotPreBarrier(long checkpoint) throws Exception {
-        emit(checkpoint);
+        emit(checkpoint, false);
         lastCheckpoint = checkpoint;
         lastCommit.update(List.of(Tuple3.of(target.table(), name, lastNumber)));
     }
 
     @Override
     public void finish() {
-        emit(lastCheckpoint + 1);
+        emit(lastCheckpoint + 1, true);
     }
 
     @SuppressWarnings("deprecation") // Flink 1.20 has no other constructor.
-    private void emit(long checkpoint) {
+    private void emit(long checkpoint, boolean atEnd) {
         if (!outputs.isEmpty()) {
-            var commit = new Commit(target.table(), name, new Commit.Cursor(++lastNumber, job), List.copyOf(outputs));
+            var cursor = new Commit.Cursor(++lastNumber, job, atEnd ? 0 : checkpoint);
+            var commit = new Commit(target.table(), name, cursor, List.copyOf(outputs));
             outputs.clear();
             output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpoint, 1, 1, 0)));
             output.collect(new StreamRecord<>(new CommittableWithLineage<>(commit, checkpoint, 0)));

@@ -26,11 +26,19 @@ record TableCommitter(Tidewater client, boolean allowRewind) implements Committe
         } else if (stored.number() < own.number()) {
             throw Target.refusal(commit.table() + " lacks the rows of earlier checkpoints, as after a restore. To go on"
                     + " without them, restart the job without this sink's state");
-        } else if (!stored.job().equals(own.job()) && !allowRewind) {
-            throw Target.refusal("another job has written to " + commit.table() + " from the same savepoint, so rows"
-                    + " would be stored twice. Restore that job's latest checkpoint, or set the option "
-                    + TidewaterSink.ALLOW_REWIND + " to true");
+        } else if (!allowRewind && !includes(stored, own)) {
+            throw Target.refusal(
+                    commit.table() + " has other rows in the place of this checkpoint's, from another job or"
+                            + " from after a failover, so rows could be stored twice or left out. Restore the latest checkpoint,"
+                            + " or set the option " + TidewaterSink.ALLOW_REWIND + " to true");
         }
+    }
+
+    /** If the same job has stored a later commit, that one is restored too, or the gatherer refuses to start. */
+    private static boolean includes(Commit.Cursor stored, Commit.Cursor own) {
+        return stored.number() == own.number()
+                ? stored.equals(own)
+                : stored.job().equals(own.job());
     }
 
     @Override

@@ -8,17 +8,23 @@ import io.tidewater.engine.TaskOutput;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.ExecutionOptions;
+import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.util.function.SerializableFunction;
 import org.apache.flink.util.function.SerializableSupplier;
 
@@ -83,6 +89,7 @@ public final class TidewaterSink<T>
     @Override
     public DataStream<CommittableMessage<Commit>> addPreCommitTopology(
             DataStream<CommittableMessage<TaskOutput>> outputs) {
+        refuseIfNeverCommitted(outputs);
         var commits = outputs.global()
                 .transform(
                         "Gather",
@@ -91,6 +98,28 @@ public final class TidewaterSink<T>
                 .forceNonParallel();
         // Flink puts the sink's own uid before it, and refuses a sink that has none.
         return (hasUid ? commits.uid("gather") : commits).global();
+    }
+
+    /** Flink would run such a job, and even call it finished, without ever asking for a commit. */
+    private static void refuseIfNeverCommitted(DataStream<?> outputs) {
+        ReadableConfig settings = outputs.getExecutionEnvironment().getConfiguration();
+        boolean checkpoints =
+                outputs.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
+        // Sources of the older kind call themselves unbounded even when they end, as SQL's VALUES does.
+        boolean endless = outputs.getTransformation().getTransitivePredecessors().stream()
+                .anyMatch(step -> step instanceof SourceTransformation<?, ?, ?> source
+                        && source.getBoundedness() != Boundedness.BOUNDED);
+        if (endless && !checkpoints) {
+            throw Target.refusal("turn on checkpoints, with " + CheckpointingOptions.CHECKPOINTING_INTERVAL.key()
+                    + ". This job's input is unbounded, so without them no row would be stored");
+        }
+        if (!endless
+                && checkpoints
+                && settings.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.STREAMING
+                && !settings.get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH)) {
+            throw Target.refusal("turn on " + CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH.key()
+                    + ", or the rows after this job's last checkpoint would not be stored");
+        }
     }
 
     @Override
