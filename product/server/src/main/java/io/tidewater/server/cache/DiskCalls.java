@@ -2,6 +2,7 @@ package io.tidewater.server.cache;
 
 import io.tidewater.api.time.Futures;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,7 +93,7 @@ final class DiskCalls {
 
     private void leaveOverdue() {
         isWatching.set(false);
-        for (Begun begun : unanswered) {
+        for (Begun begun : List.copyOf(unanswered)) {
             if (System.nanoTime() - begun.latestNanos < 0) {
                 watch();
             } else if (unanswered.remove(begun)) {
