@@ -121,14 +121,6 @@ class Nodes:
                 self._returnable.add(address)
             self._dialling.add(address)
 
-    def swap_for(self, spare: str) -> None:
-        """The spare and the one connection in use change places, if all is well."""
-        if len(self.established) == 1 and not (self.silent or self.slow) and spare in self.spares - self.gone:
-            self.spares = self.spares - {spare} | self.established
-            self.established.clear()
-            self.connected.clear()
-            self.changed(spare, Health.UP)
-
     def changed(self, address: str, health: Health) -> None:
         """A new connection was made for a reason, so it becomes the relay."""
         if address in self.spares and health in (Health.UP, Health.SLOW):

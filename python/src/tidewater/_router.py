@@ -10,7 +10,7 @@ from ._cluster import Nodes, RouteTable
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Health, Message, Transport, position_of_call, reply_of
 from ._search import RouteSearch
-from ._shortcuts import PROMPT_S, Shortcuts
+from ._shortcuts import Shortcuts
 from ._timing import RETRY
 from ._wire import as_json
 
@@ -23,6 +23,7 @@ _REFUSALS_THROUGH_A_RELAY = 6
 # A checkpoint's call is sent once more if a node sits on it. Other calls may be large or have an order.
 _COPIED_OPS = ("seal", "watch")
 _COPY_AFTER_S = 10
+_PROMPT_S = 1
 
 
 @dataclass(eq=False, slots=True)
@@ -135,7 +136,7 @@ class Router:
             self._loop.call_soon(self._reconsider)
 
     def _is_prompt(self, sent_at: float) -> bool:
-        return self._loop.time() - sent_at < PROMPT_S
+        return self._loop.time() - sent_at < _PROMPT_S
 
     def _leave_first_contact(self, address: str) -> None:
         if not self._nodes.ever_answered and not self._nodes.is_troubled(address):
@@ -257,8 +258,7 @@ class Router:
         self.answered(target, pending.sent_at)
         if (reply := reply_of(pending.call, attempt.result()))["result"] != "error":
             if pending.is_append:
-                was_last = all(other is pending or other.result.done() for other in self._calls)
-                self.shortcuts.stored(self._is_prompt(pending.sent_at), was_last)
+                self.shortcuts.stored(self._is_prompt(pending.sent_at))
             pending.result.set_result(reply)
         elif (refusal := TidewaterError.from_reply(reply)).code.retryable:
             pending.report(refusal)

@@ -14,13 +14,10 @@ from ._cluster import Nodes
 from ._protocol import ROUTES, Message, Transport
 from ._timing import Backoff, Ration, now
 
-PROMPT_S = 1
 # A second of this costs a relay about as much as a handshake costs the owner.
 _LARGE_BYTES_A_SECOND = 256 << 10
 # How long a writer goes without a spare. It grows with each try, since a node may be out of reach, or have no room.
 _ALONE = Backoff(10.0, 300.0)
-# Relaying a call costs as much as relaying this many more bytes.
-_CALL_BYTES = 4 << 10
 _AGAIN_AFTER_S = 5
 _PROBE_PATIENCE_S = 0.3
 
@@ -40,10 +37,6 @@ class Shortcuts:
         self._dials = Ration(8, 20)
         self._dialled_at: dict[str, float] = {}
         self._relayed_bytes: Counter[str] = Counter()
-        # What each owner was sent since the wait for a spare began.
-        self._work: Counter[str] = Counter()
-        # A spare that owns more of this job's writes than its relay does.
-        self._better_relay: str | None = None
         self._counted_from = now()
         self._settled_at: float | None = None
         self._settle_after = random.uniform(60, 300)
@@ -64,45 +57,28 @@ class Shortcuts:
         if self._settled_at is None:
             self._settled_at = time
             self._await_spare(time)
-        self._work[owner] += _CALL_BYTES + size
         if owner in self._nodes.established:
             self._settled_at = time
         elif self._is_large(owner, size, time) or crowded or time - self._settled_at >= self._settle_after:
             self._settled_at = time
             self.dial(owner)
 
-    def stored(self, promptly: bool, was_last: bool) -> None:
+    def stored(self, promptly: bool) -> None:
         """Told of each acknowledgement.
 
         Without a spare, all the jobs of a node that fails would shake hands just when the others have least time. So it
         is dialled while they are prompt.
         """
         time = now()
-        if self._better_relay is not None and promptly and was_last:
-            self._nodes.swap_for(self._better_relay)
-            self._better_relay = None
         if not promptly or not self._nodes.wants_spare:
             self._alone_since = time
         elif self._spare_waits and time - self._alone_since >= self._spare_wait:
-            self._dial_spare(time)
             self._await_spare(time)
-
-    def _dial_spare(self, time: float) -> None:
-        """If another node owns most of the job's writes, it is the one, and becomes the relay between two calls."""
-        nodes = self._nodes
-        if not (others := [node for node in nodes.live if not nodes.is_open(node)]):
-            return
-        busiest = max(nodes.live, key=lambda node: (self._work[node], nodes.is_open(node)))
-        nodes.spares.add(spare := busiest if busiest in others else self._random.choice(others))
-
-        def ended(question: asyncio.Future[Message]) -> None:
-            if _succeeded(question) and spare == busiest and now() - time < PROMPT_S:
-                self._better_relay = spare
-
-        self._transport.send(spare, ROUTES).add_done_callback(ended)
+            if others := [node for node in self._nodes.live if not self._nodes.is_open(node)]:
+                self._nodes.spares.add(spare := self._random.choice(others))
+                self._transport.send(spare, ROUTES).add_done_callback(_succeeded)
 
     def _await_spare(self, time: float) -> None:
-        self._work.clear()
         self._spare_waits += 1
         self._alone_since, self._spare_wait = time, _ALONE.after(self._spare_waits, self._random)
 

@@ -87,7 +87,7 @@ final class Dispatcher implements Transport.Watcher {
         }
     }
 
-    boolean isPrompt(long sentNanos) {
+    private boolean isPrompt(long sentNanos) {
         return scheduler.nanoTime() - sentNanos < PROMPT.toNanos();
     }
 
@@ -241,7 +241,7 @@ final class Dispatcher implements Transport.Watcher {
         if (!(reply instanceof Reply.Failure failure)) {
             calls.remove(pending);
             if (pending.isAppend()) {
-                shortcuts.stored(isPrompt(pending.sentNanos), calls.isEmpty());
+                shortcuts.stored(isPrompt(pending.sentNanos));
             }
             pending.result.complete(reply);
         } else if (failure.code().retryable()) {

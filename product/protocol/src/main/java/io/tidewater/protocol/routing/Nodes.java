@@ -156,16 +156,6 @@ final class Nodes {
         spares.add(address);
     }
 
-    /** The spare and the one connection in use change places, if all is well. */
-    void swapFor(String spare) {
-        if (established.size() == 1 && silent.isEmpty() && slow.isEmpty() && !gone.contains(spare) && spares.remove(spare)) {
-            spares.addAll(established);
-            established.clear();
-            connected.clear();
-            changed(spare, Health.UP);
-        }
-    }
-
     /** A new connection was made for a reason, so it becomes the relay. */
     void changed(String address, Health health) {
         if (spares.contains(address) && (health == Health.UP || health == Health.SLOW)) {

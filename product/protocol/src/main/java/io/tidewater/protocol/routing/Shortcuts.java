@@ -4,7 +4,6 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.client.routing.Transport;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,6 @@ final class Shortcuts {
     /** How long a writer goes without a spare. It grows with each try, since a node may be out of reach, or have no room. */
     private static final Backoff ALONE = new Backoff(10_000, 300_000);
 
-    /** Relaying a call costs as much as relaying this many more bytes. */
-    private static final int CALL_BYTES = 4 << 10;
-
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long AGAIN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final Duration PROBE_PATIENCE = Duration.ofMillis(300);
@@ -37,12 +33,6 @@ final class Shortcuts {
     private final Ration dials;
     private final Map<String, Long> dialledNanos = new HashMap<>();
     private final Map<String, Long> relayedBytes = new HashMap<>();
-    /** What each owner was sent since the wait for a spare began. */
-    private final Map<String, Long> work = new HashMap<>();
-
-    /** A spare that owns more of this job's writes than its relay does. */
-    private @Nullable String betterRelay;
-
     private long countedFromNanos;
     private boolean hasWritten;
     private long settledNanos;
@@ -74,7 +64,6 @@ final class Shortcuts {
             settleAfterNanos = scheduler.random().nextLong(60 * SECOND_NANOS, 300 * SECOND_NANOS);
             awaitSpare(now);
         }
-        work.merge(owner, (long) CALL_BYTES + bytes, Long::sum);
         if (nodes.isEstablished(owner)) {
             settledNanos = now;
         } else if (isLarge(owner, bytes, now) || crowded || now - settledNanos >= settleAfterNanos) {
@@ -88,38 +77,22 @@ final class Shortcuts {
      * have least time. So it is dialled while they are prompt. It stays idle, since a second socket to write to costs more than
      * relaying. See journal/decisions/clients/a-spare-connection.md.
      */
-    void stored(boolean promptly, boolean wasLast) {
+    void stored(boolean promptly) {
         long now = scheduler.nanoTime();
-        if (betterRelay != null && promptly && wasLast) {
-            nodes.swapFor(betterRelay);
-            betterRelay = null;
-        }
         if (!promptly || !nodes.wantsSpare()) {
             aloneSinceNanos = now;
         } else if (hasWritten && now - aloneSinceNanos >= spareWaitNanos) {
-            dialSpare(now);
             awaitSpare(now);
+            List<String> others = nodes.unopened();
+            if (!others.isEmpty()) {
+                String spare = others.get(scheduler.random().nextInt(others.size()));
+                nodes.beginSpare(spare);
+                Replies.ask(transport, spare, RouteSearch.ROUTES);
+            }
         }
-    }
-
-    /** If another node owns most of the job's writes, it is the one, and the relay becomes the spare once no call is under way. */
-    private void dialSpare(long now) {
-        List<String> others = nodes.unopened();
-        if (others.isEmpty()) {
-            return;
-        }
-        String busiest = nodes.live().stream()
-                .max(Comparator.<String>comparingLong(node -> work.getOrDefault(node, 0L)).thenComparing(nodes::isOpen))
-                .orElseThrow();
-        String spare = others.contains(busiest) ? busiest : others.get(scheduler.random().nextInt(others.size()));
-        nodes.beginSpare(spare);
-        Replies.ask(transport, spare, RouteSearch.ROUTES)
-                .thenRunAsync(
-                        () -> betterRelay = spare.equals(busiest) && dispatcher.isPrompt(now) ? spare : null, scheduler);
     }
 
     private void awaitSpare(long now) {
-        work.clear();
         aloneSinceNanos = now;
         spareWaitNanos = ALONE.after(++spareWaits, scheduler.random()).toNanos();
     }
