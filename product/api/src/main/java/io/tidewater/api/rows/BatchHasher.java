@@ -8,7 +8,6 @@ import io.tidewater.api.schema.Type;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,6 @@ final class BatchHasher {
 
     /** 2^64 over the golden ratio, whose small multiples lie far apart. */
     private static final long STRIDE = 0x9E3779B97F4A7C15L;
-
-    private static final int RUN = 256;
 
     /**
      * A column's slots, of which those before {@code firstEnd} are the first row's, and from {@code lastStart} the last's.
@@ -56,9 +53,6 @@ final class BatchHasher {
     private final Sums floating = new Sums();
     private final Sums exact = new Sums();
 
-    /** A run of a column's values. Reading them in one loop and mixing them in another keeps both loops short. */
-    private long[] values = {};
-
     BatchHasher(byte[] batch) {
         this.in = new BatchInput(batch, 0, batch.length);
     }
@@ -85,7 +79,7 @@ final class BatchHasher {
         int lengthsAt = in.position();
         BatchInput lengths = hasLengths ? in.from(lengthsAt) : in;
         if (hasLengths) {
-            in.sumLengths(countPresent(nulls, 0, slots.count()));
+            in.sumLengths(countPresent(nulls, slots.count()));
         }
 
         boolean floats = isFloating(type);
@@ -95,41 +89,34 @@ final class BatchHasher {
         int items = 0;
         int firstItems = 0;
         int lastItems = 0;
-        if (values.length < Math.min(RUN, slots.count())) {
-            values = new long[Math.min(RUN, slots.count())];
-        }
-        for (int from = 0, to; from < slots.count(); from = to) {
-            to = from + Math.min(RUN, slots.count() - from);
-            int present = countPresent(nulls, from, to);
-            read(kind, layout, lengths, present);
-            int firstEnd = Math.max(from, Math.min(slots.firstEnd(), to));
-            int lastStart = Math.max(from, Math.min(slots.lastStart(), to));
-            int inFirstRow = countPresent(nulls, from, firstEnd);
-            int beforeLastRow = present - countPresent(nulls, lastStart, to);
-            sums.all += sum(seed, slots, false, nulls, from, to, 0);
-            sums.firstRow += sum(seed, slots, false, nulls, from, firstEnd, 0);
-            sums.lastRow += sum(seed, slots, true, nulls, lastStart, to, beforeLastRow);
-            if (layout == Layout.REPEATED) {
-                for (int i = 0; i < present; i++) {
-                    items += (int) values[i];
-                    firstItems += i < inFirstRow ? (int) values[i] : 0;
-                    lastItems += i >= beforeLastRow ? (int) values[i] : 0;
-                }
+        for (int slot = 0; slot < slots.count(); slot++) {
+            if (in.isNull(nulls, slot)) {
+                continue;
+            }
+            int length = hasLengths ? lengths.readVarint() : 0;
+            long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
+            long placed = mix(value + slots.place(slot));
+            sums.all += placed;
+            items += length;
+            if (slot < slots.firstEnd()) {
+                sums.firstRow += placed;
+                firstItems += length;
+            }
+            if (slot >= slots.lastStart()) {
+                sums.lastRow += mix(value + slots.placeInLastRow(slot));
+                lastItems += length;
             }
             if (pathsFloat && !floats) {
-                for (int i = 0; i < present; i++) {
-                    long anywhere = mix(seed + values[i]);
-                    exact.all += anywhere;
-                    exact.firstRow += i < inFirstRow ? anywhere : 0;
-                    exact.lastRow += i >= beforeLastRow ? anywhere : 0;
-                }
+                long anywhere = mix(value);
+                exact.all += anywhere;
+                exact.firstRow += slot < slots.firstEnd() ? anywhere : 0;
+                exact.lastRow += slot >= slots.lastStart() ? anywhere : 0;
             }
-            for (int slot = from, i = 0; keyedPaths != null && slot < to; slot++) {
-                if (!in.isNull(nulls, slot)) {
-                    keyedPaths[slot] = (int) mix(seed + values[i++] + keyedPaths[slot] * STRIDE);
-                }
+            if (keyedPaths != null) {
+                keyedPaths[slot] = (int) mix(value + keyedPaths[slot] * STRIDE);
             }
         }
+
         if (type.isNested()) {
             boolean isMap = kind == Type.Kind.MAP;
             Slots inner = slots;
@@ -168,77 +155,37 @@ final class BatchHasher {
         return paths;
     }
 
-    private int countPresent(int nulls, int from, int to) {
-        int present = to - from;
-        for (int slot = from; nulls != NO_NULLS && slot < to; slot++) {
+    private int countPresent(int nulls, int slots) {
+        int present = slots;
+        for (int slot = 0; nulls != NO_NULLS && slot < slots; slot++) {
             present -= in.isNull(nulls, slot) ? 1 : 0;
         }
         return present;
     }
 
-    /** Of these slots, whose values start at that index of {@link #values}. */
-    private long sum(long seed, Slots slots, boolean asLastRow, int nulls, int from, int to, int index) {
-        long sum = 0;
-        for (int slot = from, i = index; slot < to; slot++) {
-            if (!in.isNull(nulls, slot)) {
-                sum += mix(seed + values[i++] + (asLastRow ? slots.placeInLastRow(slot) : slots.place(slot)));
-            }
-        }
-        return sum;
+    /** Every NaN counts as the same. */
+    private long next(Layout layout, int length) {
+        return switch (layout) {
+            case BOOLEANS -> in.bytes[in.take(1)];
+            case INTS -> LittleEndian.getInt(in.bytes, in.take(4));
+            case LONGS -> LittleEndian.getLong(in.bytes, in.take(8));
+            case FLOATS -> Float.floatToIntBits(Float.intBitsToFloat(LittleEndian.getInt(in.bytes, in.take(4))));
+            case DOUBLES ->
+                Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(in.bytes, in.take(8))));
+            case BYTES, REPEATED, STRUCTS -> length;
+        };
     }
 
-    /** Fills {@link #values} with a number for each of a column's next values. Every NaN counts as the same. */
-    private void read(Type.Kind kind, Layout layout, BatchInput lengths, int count) {
-        switch (layout) {
-            case BYTES -> {
-                if (kind == Type.Kind.STRING || kind == Type.Kind.BINARY) {
-                    readChecksums(lengths, count);
-                } else {
-                    readWide(count);
-                }
-            }
-            case LONGS, DOUBLES -> {
-                for (int i = 0, at = in.take(8L * count); i < count; i++) {
-                    long bits = LittleEndian.getLong(in.bytes, at + 8 * i);
-                    values[i] = layout == Layout.LONGS ? bits : Double.doubleToLongBits(Double.longBitsToDouble(bits));
-                }
-            }
-            case INTS, FLOATS -> {
-                for (int i = 0, at = in.take(4L * count); i < count; i++) {
-                    int bits = LittleEndian.getInt(in.bytes, at + 4 * i);
-                    values[i] = layout == Layout.INTS ? bits : Float.floatToIntBits(Float.intBitsToFloat(bits));
-                }
-            }
-            case BOOLEANS -> {
-                for (int i = 0, at = in.take(count); i < count; i++) {
-                    values[i] = in.bytes[at + i];
-                }
-            }
-            case REPEATED -> {
-                for (int i = 0; i < count; i++) {
-                    values[i] = lengths.readVarint();
-                }
-            }
-            case STRUCTS -> Arrays.fill(values, 0, count, 0);
-        }
-    }
-
-    private void readChecksums(BatchInput lengths, int count) {
-        for (int i = 0; i < count; i++) {
-            int length = lengths.readVarint();
+    private long nextBytes(Type.Kind kind, int length) {
+        if (kind == Type.Kind.STRING || kind == Type.Kind.BINARY) {
             checksum.reset();
             checksum.update(in.bytes, in.take(length), length);
-            values[i] = checksum.getValue() << Integer.SIZE | length;
+            return checksum.getValue() << Integer.SIZE | length;
         }
-    }
-
-    /** A decimal that fits in a long gives that long, as it did before it was widened. */
-    private void readWide(int count) {
-        for (int i = 0; i < count; i++) {
-            int at = in.take(Layout.WIDE_BYTES);
-            long low = (long) BIG_LONG.get(in.bytes, at + Long.BYTES);
-            values[i] = low + mix((long) BIG_LONG.get(in.bytes, at) - (low >> (Long.SIZE - 1)));
-        }
+        // A decimal that fits in a long gives that long, as it did before it was widened.
+        int at = in.take(Layout.WIDE_BYTES);
+        long low = (long) BIG_LONG.get(in.bytes, at + Long.BYTES);
+        return low + mix((long) BIG_LONG.get(in.bytes, at) - (low >> (Long.SIZE - 1)));
     }
 
     /** SplitMix64's finalizer, which takes 0 to 0. */
