@@ -78,6 +78,7 @@ A pair of whole runs at half the load, an hour apart, had 1,709 and 1,628 outsid
 | "Try making a job's relay the node that owns most of its writes" | A job swaps its relay for its spare. By arithmetic that relays 37% in place of 67%. In one pair of runs the relay's work fell only from 63 to 56, so the bench's jobs are presumably at good nodes already. It could also draw all the writers of a shared table to one node. Reverted |
 | copy a batch once, into the log's buffer | The copies that it would remove are about 25. The slabs must stay, or the collector would copy each log object instead |
 | standbys keep log objects unread | At most 70, and a takeover would pay for 15 s of it at once. Not fetching them would save about 60 more, and add a download of 400 MB to each takeover at the whole load |
+| "Try reading a column's values in one loop and mixing them in another" | The digest took 174 ns a row against 185 in batches of 13, and 604 against 483 in batches of one. Reverted |
 | work out a digest only for a stream's last batch, when it is packed | At most 50, and half of the rows are in batches too large to hash on the loop |
 | two shards a node | About 130 and $1.20 an hour, by the cost of a log object. [Takeovers are longer](../log/shards-per-node.md) |
 
