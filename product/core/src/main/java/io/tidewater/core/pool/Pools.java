@@ -42,6 +42,7 @@ public final class Pools {
         return memory.pool(use);
     }
 
+    public void watch(java.util.concurrent.Executor q) {backlog.watch(q);}
     public WorkerPool workers() {
         return workers;
     }
