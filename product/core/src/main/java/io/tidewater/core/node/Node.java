@@ -232,7 +232,7 @@ public final class Node {
 
     /** Names a queue that peers' pings pass through, so that the node can tell being swamped from being cut off. */
     public void watchForLag(Executor queue) {
-        membership.watchForLag(queue); pools.watch(queue);
+        membership.watchForLag(queue);
     }
 
     /** Names what tells how much of its cores the machine really gets. */

@@ -69,12 +69,6 @@ final class Backlog {
     private final Map<TableName, Long> unmergedByTable = new HashMap<>();
 
     private long comingBytes;
-    long queuedBytes; static final int U = Integer.getInteger("U", 0); static final long W = Long.getLong("W", 1<<20) << 10, L = Long.getLong("L", 100000) * 1000000; static final boolean ALWAYS = Boolean.getBoolean("always");
-    class P { java.util.concurrent.Executor q; boolean w; long at = loop.nanoTime(); }
-    List<P> probes = new ArrayList<>();
-    void watch(java.util.concurrent.Executor q) { P p = new P(); p.q = q; probes.add(p); }
-    long lag() { long worst = 0, now = loop.nanoTime(); for (P p : probes) { if (p.w) worst = Math.max(worst, now - p.at); else if (now - p.at > 20000000) { p.w = true; p.at = now; p.q.execute(() -> p.w = false); } } return worst; }
-
     private long promisedBytes;
     private long unmergedBytes;
     private long floodedUntilNanos;
@@ -128,7 +122,7 @@ final class Backlog {
         if (!lines.isEmpty()) {
             floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
         }
-        wanted = U > 0 ? memory.heldBytes() > U / 100.0 * memory.limitBytes() : memory.heldBytes() > (1 - MOST_LEFT_FREE) * memory.limitBytes() || isFlooded();
+        wanted = memory.heldBytes() > (1 - MOST_LEFT_FREE) * memory.limitBytes() || isFlooded();
         if (!lookDue && !lines.isEmpty()) {
             lookDue = true;
             loop.schedule(BETWEEN_LOOKS, this::giveTurns);
@@ -176,7 +170,7 @@ final class Backlog {
         @Override
         public void queued(long bytes) {
             if (!closed) {
-                memory.add(bytes - queued); queuedBytes += bytes - queued;
+                memory.add(bytes - queued);
                 queued = bytes;
             }
         }
@@ -256,7 +250,6 @@ final class Backlog {
 
         @Override
         public boolean isKeptForOthers(TableName table, long waitingBytes) {
-            if ((ALWAYS || isShort()) && waitingBytes > Turn.BYTES / 4 && greedOf(table, waitingBytes) > 0.5 && (comingBytes + queuedBytes > W || lag() > L)) return true;
             if (!isShort()) {
                 return false;
             }
@@ -273,7 +266,7 @@ final class Backlog {
         /** While there is plenty, nobody's share matters, and an append is spared the look-ups. */
         @Override
         public void letIn(TableName table, int rowBytes) {
-            if (ALWAYS || isShort()) {
+            if (isShort()) {
                 appetites.add(table, Turn.costOf(rowBytes));
             }
         }

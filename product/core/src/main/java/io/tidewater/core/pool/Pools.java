@@ -42,7 +42,6 @@ public final class Pools {
         return memory.pool(use);
     }
 
-    public void watch(java.util.concurrent.Executor q) {backlog.watch(q);}
     public WorkerPool workers() {
         return workers;
     }
