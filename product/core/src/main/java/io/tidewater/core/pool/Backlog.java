@@ -101,13 +101,17 @@ final class Backlog {
                 .sum();
     }
 
-    /** Whether appends wait for packs and passes, or soon will. Any thread may ask. */
+    /** Whether even quiet tables wait for packs and passes, or soon will. Any thread may ask. */
     boolean isMemoryWanted() {
         return wanted;
     }
 
     private boolean isShort() {
         return memory.heldBytes() > memory.limitBytes() / 2;
+    }
+
+    private boolean isNearlyFull() {
+        return memory.heldBytes() > memory.limitBytes() / 4 * 3;
     }
 
     boolean isFlooded() {
@@ -122,7 +126,7 @@ final class Backlog {
         if (!lines.isEmpty()) {
             floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
         }
-        wanted = memory.heldBytes() > (1 - MOST_LEFT_FREE) * memory.limitBytes() || isFlooded();
+        wanted = isNearlyFull();
         if (!lookDue && !lines.isEmpty()) {
             lookDue = true;
             loop.schedule(BETWEEN_LOOKS, this::giveTurns);
@@ -224,7 +228,7 @@ final class Backlog {
 
         @Override
         public boolean isNearlyFull() {
-            return memory.heldBytes() > memory.limitBytes() / 4 * 3;
+            return Backlog.this.isNearlyFull();
         }
 
         @Override

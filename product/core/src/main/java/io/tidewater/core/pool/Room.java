@@ -6,14 +6,17 @@ import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,14 @@ final class Room {
 
     int queued() {
         return queue.size() + asides.values().stream().mapToInt(DueQueue::size).sum();
+    }
+
+    /** The earliest of the jobs that are next in their queues. */
+    Optional<Due> firstDue() {
+        return Stream.concat(Stream.of(queue), asides.values().stream())
+                .filter(jobs -> !jobs.isEmpty())
+                .map(DueQueue::firstDue)
+                .min(Comparator.comparingLong(Due::nanos));
     }
 
     int placeOf(Job job) {

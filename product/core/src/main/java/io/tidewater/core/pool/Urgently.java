@@ -7,8 +7,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
- * Where packs and passes compute. They yield to appends, until it is they that appends depend on for memory. Then they
- * run at the appends' own priority, on other threads, since a thread cannot raise its priority again. Thread-safe.
+ * Where packs and passes compute. They yield to appends, so a flood, which gets only the memory that they free, gets only the time
+ * that other tables leave. Once those are about to wait too, they run at the appends' own priority, on other threads, since a thread
+ * cannot raise its priority again. Thread-safe.
  */
 final class Urgently implements Executor {
     private final Environment env;

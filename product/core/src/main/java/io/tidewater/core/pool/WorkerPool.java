@@ -64,8 +64,10 @@ public final class WorkerPool implements Workers {
 
         @Override
         public void hasten(Due sooner) {
-            due = sooner;
-            computing.moveTo(sooner);
+            if (sooner.isBefore(due)) {
+                due = sooner;
+                computing.moveTo(sooner);
+            }
         }
 
         @Override
@@ -294,12 +296,22 @@ public final class WorkerPool implements Workers {
                 }
             }
             if (chosen == null || next == null) {
-                if (rooms.stream().anyMatch(room -> room.queued() > 0)) {
+                rooms.forEach(room -> room.firstDue().ifPresent(due -> {
+                    hastenHolders(room, due);
                     lookAgainLater();
-                }
+                }));
                 return;
             }
             start(chosen, next);
+        }
+    }
+
+    /** A job that waits for memory would otherwise wait for everything that is due before those who hold it. */
+    private void hastenHolders(Room room, Due due) {
+        for (Running holder : running) {
+            if (holder.room.equals(room)) {
+                holder.hasten(new Due(due.nanos(), holder.due.namespace()));
+            }
         }
     }
 

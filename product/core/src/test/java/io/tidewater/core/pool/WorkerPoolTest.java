@@ -116,6 +116,22 @@ class WorkerPoolTest {
     }
 
     @Test
+    void anUnhurriedJobHurriesOnceACheckpointWaitsForItsMemory() {
+        WorkerPool pool = pool(Settings.builder().workers(8).memoryBytes(MEMORY));
+        var holder = new Job(MEMORY);
+        pool.enqueue(holder, now("a").plus(Due.UNHURRIED));
+        settle();
+        pool.enqueue(new Job(10), now("b"));
+        settle();
+        assertThat(holder.worker.due()).isEqualTo(now("a").plus(Due.UNHURRIED));
+
+        pool.enqueue(new Job(8000), now("b"));
+        settle();
+
+        assertThat(holder.worker.due()).isEqualTo(now("a"));
+    }
+
+    @Test
     void aBucketThatTakesNoFilesLeavesHalfTheMemoryToTheOthers() {
         WorkerPool pool = pool(Settings.builder().workers(64).memoryBytes(MEMORY));
         List<Job> stuck =

@@ -13,8 +13,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Overload, slow nodes and a narrow bucket cost only what they must. {@code -Dnodes} and {@code -Dseed} vary the runs. */
 class TroubleTest {
@@ -64,13 +62,10 @@ class TroubleTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K32: a flood slows other tables by a little too much",
-            withExceptions = MultipleFailuresError.class)
     void twiceTheCapacitySparesOtherTables() {
         Overload overload = overload(OVERLOADED_NODES);
         assertSpared(overload.figures());
-        // One seed meets the limits by luck about one time in four.
+        // One seed could meet the limits by luck.
         for (long seed = Rig.SEED + 1; seed < Rig.SEED + 5; seed++) {
             var rig = new Rig(OVERLOADED_NODES, seed);
             assertSpared(rig.run(() -> rig.load.surgeTo(2 * overload.capacity())));
