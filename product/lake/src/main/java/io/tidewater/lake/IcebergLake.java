@@ -74,12 +74,14 @@ public final class IcebergLake implements Lake {
      *
      * @param executor runs commits, which take under a millisecond and which checkpoints wait for
      * @param maintenance runs rewrites, which can take seconds
+     * @param removals splits files for removals, which must not wait behind those
      * @param decoding decodes columns for scans, a millisecond or two at a time, and writes a widening's manifests
      */
     public IcebergLake(
             ObjectStore objects,
             Executor executor,
             Executor maintenance,
+            Executor removals,
             Executor decoding,
             long cacheBytes,
             Duration keepHistory) {
@@ -93,7 +95,7 @@ public final class IcebergLake implements Lake {
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, history, maintenance);
-        this.sifter = new Sifter(store, manifests, history, maintenance);
+        this.sifter = new Sifter(store, manifests, history, removals);
         this.committer = new Committer(
                 commits, manifests, history, new Rewriter(store, manifests, history, decoding), sifter, decoding);
     }
@@ -101,7 +103,7 @@ public final class IcebergLake implements Lake {
     /** For a command. It reads each version once, so a cache would only take memory. */
     public static IcebergLake forOneReading(ObjectStore objects) {
         Executor pool = ForkJoinPool.commonPool();
-        return new IcebergLake(objects, pool, pool, Runnable::run, 1 << 20, History.DEFAULT_KEEP);
+        return new IcebergLake(objects, pool, pool, pool, Runnable::run, 1 << 20, History.DEFAULT_KEEP);
     }
 
     /** Has scans read files from memory for a moment after they are made. */

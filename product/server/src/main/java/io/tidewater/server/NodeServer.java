@@ -176,6 +176,7 @@ public final class NodeServer implements AutoCloseable {
                 store,
                 threads.commits(),
                 threads.maintenance(),
+                threads.removals(),
                 threads.decoding(),
                 settings.get(Options.METADATA_MEMORY),
                 settings.get(Options.HISTORY));

@@ -30,6 +30,15 @@ public interface Workers {
         }
     }
 
+    /** Each kind of job has memory of its own, and so does not queue behind another kind for it. */
+    enum Kind {
+        PASS,
+        /** A round of a base table that no caller waits for. */
+        MAINTENANCE,
+        /** A round that a delete or a commit waits for. */
+        REMOVAL
+    }
+
     interface Job {
         int ANY_BUCKET = -1;
 
@@ -51,9 +60,9 @@ public interface Workers {
             return false;
         }
 
-        /** Whether it rewrites a base table's files. */
-        default boolean isMaintenance() {
-            return false;
+        /** It must not change while the job is queued. */
+        default Kind kind() {
+            return Kind.PASS;
         }
 
         CompletableFuture<?> run(Worker worker);

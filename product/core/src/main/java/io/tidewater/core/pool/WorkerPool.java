@@ -30,6 +30,7 @@ public final class WorkerPool implements Workers {
 
     private final class Running implements Worker {
         private final TimeSlices.Series computing;
+        private final Kind kind;
         private final int bucket;
         private final Route route;
         private final int checkpoints;
@@ -42,6 +43,7 @@ public final class WorkerPool implements Workers {
 
         private Running(Job job, Due due, Room room) {
             this.computing = slices.new Series(due);
+            this.kind = job.kind();
             this.bucket = job.bucket();
             this.route = job.route();
             this.checkpoints = triggered.remove(job) ? 1 : 0;
@@ -86,7 +88,7 @@ public final class WorkerPool implements Workers {
         @Override
         public void holds(long bytes) {
             room.count(route, -memory, -encoding);
-            room = room.equals(maintenance) ? room : roomFor(bytes);
+            room = roomFor(kind, bytes);
             room.count(route, bytes, encoding);
             memory = bytes;
             dispatchSoon();
@@ -159,6 +161,7 @@ public final class WorkerPool implements Workers {
     private final Room small;
     private final Room large;
     private final Room maintenance;
+    private final Room removals;
 
     /** Jobs that fill one room keep none out of another. */
     private final List<Room> rooms;
@@ -185,10 +188,11 @@ public final class WorkerPool implements Workers {
         this.small = new Room(memory.pool(MemoryUse.SMALL_PASSES));
         this.large = new Room(memory.pool(MemoryUse.LARGE_PASSES));
         this.maintenance = new Room(memory.pool(MemoryUse.MAINTENANCE));
+        this.removals = new Room(memory.pool(MemoryUse.REMOVALS));
         this.allDecoding = memory.pool(MemoryUse.DECODING);
         this.heldUp = new DecodingMemory(memory.pool(MemoryUse.HELD_UP));
         this.packing = new DecodingMemory(memory.pool(MemoryUse.PACKING));
-        this.rooms = List.of(small, large, maintenance);
+        this.rooms = List.of(small, large, maintenance, removals);
     }
 
     /** Takes the share of the node at {@code rank} among {@code nodes}. Every node keeps one worker. */
@@ -234,7 +238,7 @@ public final class WorkerPool implements Workers {
     @Override
     public void enqueue(Job job, Due due) {
         remove(job);
-        (job.isMaintenance() ? maintenance : roomFor(job.bytes())).add(job, due);
+        roomFor(job.kind(), job.bytes()).add(job, due);
         if (job.isTriggered()) {
             triggered.add(job);
         }
@@ -252,8 +256,12 @@ public final class WorkerPool implements Workers {
         return rooms.stream().mapToInt(room -> room.placeOf(job)).sum();
     }
 
-    private Room roomFor(long bytes) {
-        return bytes > small.sizeBytes() / 8 ? large : small;
+    private Room roomFor(Kind kind, long bytes) {
+        return switch (kind) {
+            case PASS -> bytes > small.sizeBytes() / 8 ? large : small;
+            case MAINTENANCE -> maintenance;
+            case REMOVAL -> removals;
+        };
     }
 
     private void dispatchSoon() {

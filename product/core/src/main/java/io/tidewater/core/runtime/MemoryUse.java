@@ -10,6 +10,8 @@ public enum MemoryUse {
     SMALL_PASSES(1 / 4.0),
     LARGE_PASSES(1 / 4.0),
     MAINTENANCE(1 / 4.0),
+    /** The rounds of deletes and of commits that replace rows. */
+    REMOVALS(0),
     /** Rows that passes have decoded, for all buckets together. */
     DECODING(1 / 16.0),
     /** The same, of passes that have long waited for their bucket. */
@@ -52,7 +54,7 @@ public enum MemoryUse {
             case STANDBY -> sizes.rows() / 2;
             case SMALL_PASSES -> sizes.rows() / 8 * 3;
             case HELD_UP -> sizes.rows() / 3;
-            case LARGE_PASSES, MAINTENANCE -> sizes.rows() / 4;
+            case LARGE_PASSES, MAINTENANCE, REMOVALS -> sizes.rows() / 4;
             // The heir of a dead node holds twice this, and each snapshot is a copy.
             case STATE -> Math.max(16 << 20, sizes.rows() / 4);
             case PACKING -> sizes.rows() / 8;

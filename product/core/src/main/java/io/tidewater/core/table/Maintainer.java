@@ -22,8 +22,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts base tables' files and manifests, removes rows, and purges old snapshots. A shard has one round going at a time in
- * each bucket, so one that stalls holds up no other shard's, and no other bucket's.
+ * Compacts base tables' files and manifests, removes rows, and purges old snapshots. In each bucket a shard has one round going at
+ * a time that a caller waits for, and one other. So one that stalls holds up no other shard's or bucket's, and upkeep no delete.
  */
 public final class Maintainer {
     /** A renewal that nobody has asked for lets other rounds pass for this long, and one that readers await passes them. */
@@ -37,10 +37,11 @@ public final class Maintainer {
     private final Renewals renewals;
     private final Remover remover;
 
-    /** For each bucket. */
-    private final Map<Integer, Line> lines = new HashMap<>();
+    private final Map<Lane, Line> lines = new HashMap<>();
 
     private long queued;
+
+    private record Lane(int bucket, Workers.Kind kind) {}
 
     private static final class Line {
         final TreeSet<Round> waiting = new TreeSet<>(
@@ -82,7 +83,15 @@ public final class Maintainer {
             round = new Round(tablet);
             rounds.put(tablet, round);
             queue(round);
-        } else if (leadOf(tablet) > round.leadNanos && lineOf(round).waiting.remove(round)) {
+        } else if (kindOf(tablet) != round.kind && round.queuedInPool) {
+            pool.remove(round);
+            round.queuedInPool = false;
+            Line left = lineOf(round);
+            left.hasOneInThePool = false;
+            queue(round);
+            advance(left);
+        } else if ((kindOf(tablet) != round.kind || leadOf(tablet) > round.leadNanos)
+                && lineOf(round).waiting.remove(round)) {
             queue(round);
         }
     }
@@ -98,6 +107,7 @@ public final class Maintainer {
 
     private void queue(Round round) {
         round.bucket = context.bucketForFilesOf(round.home);
+        round.kind = kindOf(round.home);
         round.leadNanos = leadOf(round.home);
         round.turnNanos = context.env().loop().nanoTime() - round.leadNanos;
         round.serial = queued++;
@@ -107,16 +117,22 @@ public final class Maintainer {
     }
 
     private Line lineOf(Round round) {
-        return lines.computeIfAbsent(round.bucket, _ -> new Line());
+        return lines.computeIfAbsent(new Lane(round.bucket, round.kind), _ -> new Line());
     }
 
-    /** Whatever its place in the line, in the pool a round comes after every checkpoint. */
+    /** Whatever its place in the line, in the pool a round that no caller waits for comes after every checkpoint. */
     private void advance(Line line) {
         if (!line.hasOneInThePool && !line.waiting.isEmpty() && context.log().isOpen()) {
             Round first = line.waiting.removeFirst();
             line.hasOneInThePool = true;
-            pool.enqueue(first, context.dueNow(first.home.ref().table()).plus(Due.UNHURRIED));
+            first.queuedInPool = true;
+            Due now = context.dueNow(first.home.ref().table());
+            pool.enqueue(first, first.kind == Workers.Kind.REMOVAL ? now : now.plus(Due.UNHURRIED));
         }
+    }
+
+    private Workers.Kind kindOf(Tablet home) {
+        return remover.hasCallerOn(home) ? Workers.Kind.REMOVAL : Workers.Kind.MAINTENANCE;
     }
 
     private long leadOf(Tablet home) {
@@ -164,6 +180,8 @@ public final class Maintainer {
     private final class Round implements Workers.Job {
         private final Tablet home;
         private int bucket;
+        private Workers.Kind kind = Workers.Kind.MAINTENANCE;
+        private boolean queuedInPool;
         private long leadNanos;
         private long turnNanos;
         private long serial;
@@ -188,12 +206,13 @@ public final class Maintainer {
         }
 
         @Override
-        public boolean isMaintenance() {
-            return true;
+        public Workers.Kind kind() {
+            return kind;
         }
 
         @Override
         public CompletableFuture<?> run(Workers.Worker worker) {
+            queuedInPool = false;
             return (wantsMaintenance(home) ? work(worker) : Futures.done()).whenComplete((_, failure) -> {
                 committing = null;
                 if (failure == null) {

@@ -64,6 +64,11 @@ public final class RemovalJob {
         return cause;
     }
 
+    /** Whether it is a delete's or a commit's, and not retention's. */
+    boolean hasCaller() {
+        return cut != null || commit != null;
+    }
+
     boolean drops() {
         return commit == null;
     }

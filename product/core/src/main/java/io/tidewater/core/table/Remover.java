@@ -13,12 +13,11 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +28,16 @@ final class Remover {
     /** A round that waits holds up the shard's other rounds, and a node may be in a burst for good. */
     private static final Duration LONGEST_WAY_GIVEN = Duration.ofSeconds(15);
 
+    /** A small delete takes two rounds, the second to find nothing, and should seldom wait for a rewrite between them. */
+    private static final int ROUNDS_BEFORE_UPKEEP = 4;
+
     private final ShardContext context;
     private final Workers pool;
     private final Publisher publisher;
     private final Map<Tablet, List<RemovalJob>> jobs = new LinkedHashMap<>();
 
-    /** The tables whose last round was a removal's. */
-    private final Set<Tablet> served = new HashSet<>();
+    /** How many rounds in a row have passed over each table's upkeep. */
+    private final Map<Tablet, Integer> passedOver = new HashMap<>();
 
     Remover(ShardContext context, Workers pool, Publisher publisher) {
         this.context = context;
@@ -57,7 +59,6 @@ final class Remover {
             queue.remove(job);
             if (queue.isEmpty()) {
                 jobs.remove(home);
-                served.remove(home);
             }
             ended.run();
         });
@@ -69,6 +70,10 @@ final class Remover {
 
     boolean hasJobsOn(Tablet home) {
         return !queueOf(home).isEmpty();
+    }
+
+    boolean hasCallerOn(Tablet home) {
+        return hasJobsOn(home) && queueOf(home).stream().anyMatch(RemovalJob::hasCaller);
     }
 
     /** Whether a transaction is waiting for its rounds. */
@@ -83,6 +88,7 @@ final class Remover {
 
     void endThoseOfDropped(Tablet home) {
         if (home.isDropped()) {
+            passedOver.remove(home);
             List.copyOf(queueOf(home))
                     .forEach(job -> job.outcome.completeExceptionally(
                             Manifest.noSuchTable(home.ref()).toException()));
@@ -101,14 +107,17 @@ final class Remover {
                 .toList()
                 .forEach(job -> job.outcome.cancel(false));
         List<RemovalJob> queue = queueOf(home);
+        int inARow = Objects.requireNonNullElse(passedOver.remove(home), 0);
         if (queue.isEmpty()) {
             return null;
         }
         RemovalJob first = queue.getFirst();
-        if ((first.drops() || !first.begun) && served.remove(home) && wantsUpkeep) {
+        if ((first.drops() || !first.begun) && wantsUpkeep && inARow >= ROUNDS_BEFORE_UPKEEP) {
             return null;
         }
-        served.add(home);
+        if (wantsUpkeep) {
+            passedOver.put(home, inARow + 1);
+        }
         first.begun = true;
         if (first.drops()) {
             queue.add(queue.removeFirst());

@@ -445,8 +445,8 @@ class WorkerPoolTest {
         }
 
         @Override
-        public boolean isMaintenance() {
-            return maintenance;
+        public Workers.Kind kind() {
+            return maintenance ? Workers.Kind.MAINTENANCE : Workers.Kind.PASS;
         }
 
         @Override

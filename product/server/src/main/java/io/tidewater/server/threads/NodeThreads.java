@@ -35,6 +35,7 @@ public final class NodeThreads implements AutoCloseable {
     private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
     private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
+    private final Executor removals = pool("removal", Math.max(2, cores / 4), Priority.BELOW_PASSES);
     private final Executor decoding = scanPool("decode", cores);
     private final Executor scans;
 
@@ -82,6 +83,11 @@ public final class NodeThreads implements AutoCloseable {
     /** Rewrites small files. */
     public Executor maintenance() {
         return maintenance;
+    }
+
+    /** Splits files for deletes. It has a thread for each of the two rounds that can be under way, so neither waits for the other. */
+    public Executor removals() {
+        return removals;
     }
 
     /** Decodes a large scan's columns side by side. */

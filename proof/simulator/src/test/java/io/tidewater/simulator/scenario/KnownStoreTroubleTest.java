@@ -5,13 +5,10 @@ import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import io.tidewater.api.table.TableName;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -78,33 +75,6 @@ class KnownStoreTroubleTest {
         story.pass(120);
 
         assertSoftly(fault -> fault.assertThat(written).isCompleted());
-    }
-
-    @Test
-    @ExpectedToFail(value = "Removals queue with maintenance", withExceptions = MultipleFailuresError.class)
-    void aSmallDeleteDoesNotWaitForAnotherTablesRewrite() {
-        var story = new Story();
-        story.write(1);
-        story.checkpoint();
-        List<TableName> others = IntStream.range(0, 8)
-                .mapToObj(n -> new TableName("shop", "t" + n))
-                .toList();
-        for (TableName table : others) {
-            story.await(story.client.createTable(table, 1));
-            story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1)));
-            story.await(story.client.checkpoint(table));
-        }
-        var rewrite = story.hold(uploading(ToyLake.DATA_SUFFIX));
-        story.await(story.client.addColumn(ORDERS));
-        story.untilHit(rewrite);
-
-        var deletes = others.stream()
-                .map(table -> story.client.delete(table, 0, Integer.MAX_VALUE))
-                .toList();
-        story.pass(20);
-
-        assertThat(deletes).noneMatch(CompletableFuture::isCompletedExceptionally);
-        assertSoftly(fault -> fault.assertThat(deletes).allMatch(CompletableFuture::isDone));
     }
 
     private static List<String> dataFilesIn(Story story) {

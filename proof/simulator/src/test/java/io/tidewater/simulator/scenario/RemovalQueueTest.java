@@ -1,0 +1,65 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static io.tidewater.simulator.scenario.Story.uploading;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.simulator.lake.ToyLake;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Somebody waits for a delete, and nobody for maintenance. */
+class RemovalQueueTest {
+    @Test
+    void aSmallDeleteDoesNotWaitForAnotherTablesRewrite() {
+        try (var story = new Story()) {
+            story.write(1);
+            story.checkpoint();
+            List<TableName> others = tablesWithARow(story, 8);
+            var rewrite = story.hold(uploading(ToyLake.DATA_SUFFIX));
+            story.await(story.client.addColumn(ORDERS));
+            story.untilHit(rewrite);
+
+            assertSoonEmptied(story, others);
+            rewrite.lift();
+        }
+    }
+
+    @Test
+    void norForTheMemoryThatOtherShardsRewritesHoldThoughItsOwnTablesRewriteIsQueued() {
+        try (var story = new Story(Story.hasty().shards(12), 1)) {
+            List<TableName> tables = tablesWithARow(story, 40);
+            List<TableName> emptied = tables.subList(30, 40);
+            var rewrites = story.hold(uploading(ToyLake.DATA_SUFFIX));
+            tables.subList(0, 30).forEach(table -> story.await(story.client.addColumn(table)));
+            story.pass(1);
+            assertThat(rewrites.hits()).as("two on each node").isGreaterThanOrEqualTo(6);
+            emptied.forEach(table -> story.await(story.client.addColumn(table)));
+
+            assertSoonEmptied(story, emptied);
+            rewrites.lift();
+        }
+    }
+
+    private static List<TableName> tablesWithARow(Story story, int count) {
+        List<TableName> tables = IntStream.range(0, count)
+                .mapToObj(n -> new TableName("shop", "t" + n))
+                .toList();
+        for (TableName table : tables) {
+            story.await(story.client.createTable(table, 1));
+            story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1)));
+            story.await(story.client.checkpoint(table));
+        }
+        return tables;
+    }
+
+    private static void assertSoonEmptied(Story story, List<TableName> tables) {
+        var deletes = tables.stream()
+                .map(table -> story.client.delete(table, 0, Integer.MAX_VALUE))
+                .toList();
+        story.pass(20);
+        assertThat(deletes).allSatisfy(delete -> assertThat(delete).isCompleted());
+    }
+}
