@@ -1,13 +1,8 @@
 """Faults of scans that are still open."""
 
-import re
-import threading
-import urllib.request
-from contextlib import ExitStack, closing
-from http.client import HTTPConnection, HTTPResponse, IncompleteRead
+from http.client import HTTPResponse, IncompleteRead
 
-from frail import FrailCluster, StoreRequest
-from harness import wait_until
+from frail import FrailCluster
 from known import known, the_fault
 from test_crowded_scans import begin_scan, fill
 
@@ -34,45 +29,3 @@ def test_plain_readers_that_pause_get_every_row(frail: FrailCluster) -> None:
     with the_fault():
         assert None not in counts
     assert counts == [3] * len(paused)
-
-
-@known("A scan that waits for the store keeps its memory after its client has gone")
-def test_abandoned_scans_of_silent_files_hold_up_no_other(frail: FrailCluster) -> None:
-    frail.heap_mib = 768
-    frail.urls = frail.urls[:1]
-    frail.start_nodes()
-    fill(frail, "big.silent", 10_000, 4000)
-    frail.run("checkpoint", "big.silent")
-    folder = frail.keys("parquet$")[0].rpartition("/")[0]
-    fill(frail, "big.sound", 10_000, 4000)
-    frail.run("checkpoint", "big.sound")
-    frail.kill_nodes()
-    frail.start_nodes()
-    held: list[int] = []
-    over = threading.Event()
-
-    def hold_columns(request: StoreRequest) -> None:
-        span = re.fullmatch(r"bytes=(\d+)-(\d+)", request.headers.get("range", ""))
-        if span and folder in request.path and (size := int(span[2]) - int(span[1])) > 600_000:
-            held.append(size)
-            over.wait()
-
-    frail.proxy.mischief = hold_columns
-    try:
-        with ExitStack() as clients:
-            for _ in range(20):
-                client = clients.enter_context(closing(HTTPConnection(frail.urls[0].removeprefix("http://"))))
-                client.request("POST", "/v1/tables/big.silent/scan", b"{}")
-            # Large scans share 144 MiB, and the node waits at least 30 s for each of these reads.
-            wait_until(lambda: sum(held) > 136 << 20, "the scans to fill their memory")
-        try:
-            rows = count_rows(urllib.request.urlopen(f"{frail.urls[0]}/v1/tables/big.sound/scan", b"{}", 5))
-            stalled = False
-        except TimeoutError:
-            stalled = True
-    finally:
-        over.set()
-
-    with the_fault():
-        assert not stalled
-    assert rows == 10_000

@@ -265,6 +265,11 @@ final class TestTable {
 
             @Override
             public void give(long bytes) {}
+
+            @Override
+            public <T> T await(CompletableFuture<T> read) {
+                return Futures.await(read);
+            }
         };
     }
 

@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The store as the protocol uses it: each operation retries and hedges, and fails with a {@link TidewaterException}
  * only after trying for some tens of seconds. A failed write may have been stored, or may be stored later.
- * So may a {@link #create} or an {@link #upload} that was cancelled, which ends its attempts.
+ * So may a {@link #create} or an {@link #upload} that was cancelled, which ends its attempts. Cancelling a {@link #get} or a
+ * {@link #getRange} ends them too.
  * Thread-safe; futures complete on any thread.
  */
 public interface ObjectStore {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -112,7 +113,7 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<byte[]> get(String key) {
-        return find(key).thenApply(found -> found.orElseThrow(() -> missing(key)));
+        return map(find(key), found -> found.orElseThrow(() -> missing(key)));
     }
 
     @Override
@@ -120,8 +121,8 @@ public final class RetryingStore implements ObjectStore {
         if (length == 0) {
             return Futures.completed(new byte[0]); // HTTP has no way to ask for an empty range.
         }
-        return run(watched(new Plan<>(Purpose.GET_RANGE, key, length, () -> bucket.getRange(key, offset, length))))
-                .thenApply(found -> {
+        var plan = new Plan<>(Purpose.GET_RANGE, key, length, () -> bucket.getRange(key, offset, length));
+        return map(run(watched(plan)), found -> {
                     byte[] bytes = found.orElseThrow(() -> missing(key));
                     if (bytes.length != length) {
                         throw new TidewaterException(
@@ -130,6 +131,13 @@ public final class RetryingStore implements ObjectStore {
                     }
                     return bytes;
                 });
+    }
+
+    /** Cancelling the result ends the request too. */
+    private static <A, B> CompletableFuture<B> map(CompletableFuture<A> request, Function<A, B> step) {
+        CompletableFuture<B> result = request.thenApply(step);
+        result.whenComplete((_, _) -> request.cancel(false));
+        return result;
     }
 
     @Override

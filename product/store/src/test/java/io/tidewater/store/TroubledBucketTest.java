@@ -148,6 +148,20 @@ class TroubledBucketTest {
         assertThat(store.silences()).containsExactly(Duration.ZERO);
     }
 
+    @Test
+    void norAreCancelledReads() {
+        always(Fate.LOST);
+        var reads = List.of(store.get("whole"), store.getRange("part", 0, 10));
+        time.advance(Duration.ofMillis(100));
+        int before = sent;
+
+        reads.forEach(read -> read.cancel(false));
+        time.advance(Duration.ofSeconds(60));
+
+        assertThat(sent).isEqualTo(before).isPositive();
+        assertThat(network.cancelled).isEqualTo(before);
+    }
+
     private void always(Fate fate) {
         network.usually(_ -> {
             sent++;

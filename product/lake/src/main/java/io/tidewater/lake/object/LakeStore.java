@@ -18,19 +18,26 @@ public final class LakeStore {
 
     private final ObjectStore store;
     private final @Nullable RecentFiles recent;
+    private final @Nullable Reads reads;
 
     public LakeStore(ObjectStore store) {
-        this(store, null);
+        this(store, null, null);
     }
 
-    private LakeStore(ObjectStore store, @Nullable RecentFiles recent) {
+    private LakeStore(ObjectStore store, @Nullable RecentFiles recent, @Nullable Reads reads) {
         this.store = store;
         this.recent = recent;
+        this.reads = reads;
     }
 
     /** The same store, for a reader that need not see for itself that an object is there. */
     public LakeStore through(RecentFiles files) {
-        return new LakeStore(store, files);
+        return new LakeStore(store, files, reads);
+    }
+
+    /** The same store, for a reader that may call its reads off. */
+    public LakeStore noting(Reads own) {
+        return new LakeStore(store, recent, own);
     }
 
     /** The object, if it can be had without a read. */
@@ -43,7 +50,7 @@ public final class LakeStore {
         byte[] held = held(key);
         return held != null
                 ? CompletableFuture.completedFuture(held)
-                : store.get(key).thenApply(bytes -> CheckedKeys.verify(key, bytes));
+                : noted(store.get(key)).thenApply(bytes -> CheckedKeys.verify(key, bytes));
     }
 
     /** The objects, in the order of their keys, read a few at a time. */
@@ -62,7 +69,11 @@ public final class LakeStore {
     }
 
     public CompletableFuture<byte[]> fetchRange(String key, long offset, int length) {
-        return store.getRange(key, offset, length);
+        return noted(store.getRange(key, offset, length));
+    }
+
+    private CompletableFuture<byte[]> noted(CompletableFuture<byte[]> read) {
+        return reads == null ? read : reads.add(read);
     }
 
     public String locationOf(String key) {

@@ -1,6 +1,8 @@
 package io.tidewater.lake.scan;
 
-/** The memory that one scan may use, in bytes. */
+import java.util.concurrent.CompletableFuture;
+
+/** The memory that one scan may use, in bytes, for as long as it has a reader. */
 public interface Allowance {
     /** Blocks until there is room. */
     void take(long bytes);
@@ -9,4 +11,7 @@ public interface Allowance {
     boolean tryTake(long bytes);
 
     void give(long bytes);
+
+    /** Blocks for a read, or throws once the scan's reader has left. */
+    <T> T await(CompletableFuture<T> read);
 }

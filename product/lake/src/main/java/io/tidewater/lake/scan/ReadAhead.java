@@ -1,6 +1,5 @@
 package io.tidewater.lake.scan;
 
-import io.tidewater.api.time.Futures;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
@@ -60,7 +59,7 @@ final class ReadAhead<A, B> implements Iterator<B> {
         Started<B> oldest = started.remove();
         startedBytes -= oldest.bytes;
         bytesInUse = oldest.bytes;
-        return Futures.await(oldest.result);
+        return memory.await(oldest.result);
     }
 
     private boolean hasUnstarted() {

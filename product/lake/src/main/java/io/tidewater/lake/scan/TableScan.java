@@ -10,6 +10,7 @@ import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.Reads;
 import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.Excerpt;
 import io.tidewater.parquet.ParquetReader;
@@ -158,6 +159,8 @@ public final class TableScan {
     }
 
     private final class Reading {
+        private final Reads reads = new Reads();
+        private final LakeStore own = store.noting(reads);
         private final long from;
         private final Allowance memory;
         private final Handover handover;
@@ -189,7 +192,27 @@ public final class TableScan {
                     group -> group.part.sizeBytes(handover.form()),
                     this::fetch,
                     memory);
-            return Iterators.map(fetched, Supplier::get);
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return orCancel(fetched::hasNext);
+                }
+
+                @Override
+                public Piece next() {
+                    return orCancel(fetched::next).get();
+                }
+            };
+        }
+
+        /** A scan that ends gives its memory back, so reads that a silent store holds must not keep their buffers. */
+        private <T> T orCancel(Supplier<T> step) {
+            try {
+                return step.get();
+            } catch (RuntimeException e) {
+                reads.cancel();
+                throw e;
+            }
         }
 
         private void count(long bytes) {
@@ -214,7 +237,7 @@ public final class TableScan {
         }
 
         private CompletableFuture<Iterator<Placed<DataFile>>> fetchFiles(Placed<Manifest> manifest) {
-            return store.fetch(store.keyOf(manifest.part.path()))
+            return own.fetch(store.keyOf(manifest.part.path()))
                     .thenApplyAsync(
                             bytes -> wantedFiles(
                                     filter == null
@@ -230,7 +253,7 @@ public final class TableScan {
 
         private CompletableFuture<Supplier<Iterator<Placed<Group>>>> open(Placed<DataFile> file) {
             count(file.part.fileSizeInBytes());
-            return OpenFile.open(store, file.part)
+            return OpenFile.open(own, file.part)
                     .thenComposeAsync(
                             open -> isWhollyNew(file.part)
                                     ? CompletableFuture.completedFuture(prepare(open, file.start, null))

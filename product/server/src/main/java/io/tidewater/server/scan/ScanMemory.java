@@ -146,6 +146,12 @@ final class ScanMemory {
             }
         }
 
+        @Override
+        public <T> T await(CompletableFuture<T> read) {
+            await.accept(read);
+            return read.join();
+        }
+
         long held() {
             synchronized (ScanMemory.this) {
                 return held;
