@@ -52,6 +52,13 @@ final class Appetites {
         }
     }
 
+    /** How many tables have lately been let in. */
+    int tables() {
+        return all.parts.values().stream()
+                .mapToInt(namespace -> namespace.parts.size())
+                .sum();
+    }
+
     /**
      * From 0 to 1, which is the greediest table of the greediest namespace. A table bears a part of its namespace's
      * greed however little it has had itself, or a namespace could take everything by using ever other tables.

@@ -47,6 +47,9 @@ final class Backlog {
     /** A round of packs frees so much at once that nobody waits for a while, though the flood is still there. */
     private static final Duration FLOOD_LINGERS = Duration.ofSeconds(10);
 
+    /** Lines come and go with every pack. */
+    private static final Duration MAJORITY_LINGERS = Duration.ofSeconds(2);
+
     /** Rows on their way fill the sockets ahead of quiet tables' appends, so freed memory is granted a part at a time. */
     private static final double WEIGHT_OF_COMING = 4;
 
@@ -72,6 +75,7 @@ final class Backlog {
     private long promisedBytes;
     private long unmergedBytes;
     private long floodedUntilNanos;
+    private long mostWaitUntilNanos;
     private boolean lookDue;
     private volatile boolean wanted;
 
@@ -79,6 +83,7 @@ final class Backlog {
         this.hasCheckpoints = hasCheckpoints;
         this.loop = loop;
         this.floodedUntilNanos = loop.nanoTime();
+        this.mostWaitUntilNanos = loop.nanoTime();
         this.appetites = new Appetites(memory.mostBytes() / 16);
         this.settings = settings;
         this.memory = memory;
@@ -101,7 +106,7 @@ final class Backlog {
                 .sum();
     }
 
-    /** Whether even quiet tables wait for packs and passes, or soon will. Any thread may ask. */
+    /** Whether most tables wait for packs and passes, or soon will. Any thread may ask. */
     boolean isMemoryWanted() {
         return wanted;
     }
@@ -125,8 +130,11 @@ final class Backlog {
     private void lookSoon() {
         if (!lines.isEmpty()) {
             floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
+            if (2 * lines.size() >= appetites.tables()) {
+                mostWaitUntilNanos = loop.nanoTime() + MAJORITY_LINGERS.toNanos();
+            }
         }
-        wanted = isNearlyFull();
+        wanted = isNearlyFull() || loop.nanoTime() - mostWaitUntilNanos < 0;
         if (!lookDue && !lines.isEmpty()) {
             lookDue = true;
             loop.schedule(BETWEEN_LOOKS, this::giveTurns);

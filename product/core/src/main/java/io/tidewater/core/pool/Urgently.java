@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Where packs and passes compute. They yield to appends, so a flood, which gets only the memory that they free, gets only the time
- * that other tables leave. Once those are about to wait too, they run at the appends' own priority, on other threads, since a thread
+ * that other tables leave. Once most tables wait, they run at the appends' own priority, on other threads, since a thread
  * cannot raise its priority again. Thread-safe.
  */
 final class Urgently implements Executor {
