@@ -115,7 +115,7 @@ final class DefinitionPropagator {
                         new LogRecord.Remove(table.name(), table.id(), 0, withFolders(table, files))));
     }
 
-    /** The folders go whole, orphans and all, since no sweep looks in them again. Only format 1 put files elsewhere. */
+    /** The folders go whole, orphans and all. Only format 1 put files elsewhere. */
     private static List<String> withFolders(TableDefinition table, List<String> files) {
         String folders = TableFolders.of(table).stem();
         return Stream.concat(Stream.of(folders), files.stream().filter(key -> !key.startsWith(folders)))

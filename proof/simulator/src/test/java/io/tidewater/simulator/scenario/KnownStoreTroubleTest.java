@@ -40,27 +40,6 @@ class KnownStoreTroubleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A dropped table's folders are emptied once", withExceptions = MultipleFailuresError.class)
-    void soIsOneThatLandsSoonerInADroppedTablesFolder() {
-        var story = new Story();
-        story.write(1);
-        var late = story.hold(uploading(ToyLake.DATA_SUFFIX));
-        var checkpoint = story.client.checkpoint(ORDERS);
-        story.untilHit(late);
-        late.stopMatching();
-        story.restartOwner();
-        story.await(checkpoint);
-        story.await(story.client.drop(ORDERS));
-        story.pass(10);
-        assertThat(dataFilesIn(story)).isEmpty();
-
-        late.lift();
-        story.pass(180);
-
-        assertSoftly(fault -> fault.assertThat(dataFilesIn(story)).isEmpty());
-    }
-
-    @Test
     @ExpectedToFail(
             value = "A log leaves a bucket by a link in that bucket",
             withExceptions = MultipleFailuresError.class)

@@ -115,6 +115,29 @@ class OrphansTest {
     }
 
     @Test
+    void soIsOneThatLandsInADroppedTablesEmptiedFolderThoughTheOwnerHasChangedTwice() {
+        story.write(1);
+        var late = story.hold(uploading(ToyLake.DATA_SUFFIX).and(Story.sentBy(story.owner())));
+        var checkpoint = story.client.checkpoint(ORDERS);
+        story.untilHit(late);
+        late.stopMatching();
+        story.restartOwner();
+        story.await(checkpoint);
+        story.restartOwner();
+        story.await(story.client.drop(ORDERS));
+        story.until(() -> stored(ToyLake.DATA_SUFFIX).isEmpty());
+        story.pass(5);
+        story.restartOwner();
+
+        late.lift();
+        story.until(() -> !stored(ToyLake.DATA_SUFFIX).isEmpty());
+        story.cluster.machines().forEach(machine -> machine.setClockError(RETENTION.multipliedBy(24)));
+        story.pass(5);
+
+        assertThat(stored(ToyLake.DATA_SUFFIX)).isEmpty();
+    }
+
+    @Test
     void aFileThatWasCommittedAfterAnOrphanOfItsEpochIsKept() {
         var other = new TableName("shop", "other");
         story.await(story.client.createTable(other, 1));

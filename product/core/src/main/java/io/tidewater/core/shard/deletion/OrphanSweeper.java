@@ -87,10 +87,13 @@ public final class OrphanSweeper {
                         new LogRecord.Swept(epoch.uploads(), List.of(), epoch.swept())));
     }
 
-    /** A table that has been dropped since is not here, and its folders go whole. */
+    /** A table that has been dropped since is noted with this epoch or a later one. */
     private List<String> prefixesOf(UploadEpoch epoch) {
         Stream<TableFolders> tables = Stream.concat(
-                epoch.creating().stream().map(creating -> new TableFolders(creating.folders())),
+                context.manifest().ledger().epochs().stream()
+                        .dropWhile(earlier -> !earlier.uploads().equals(epoch.uploads()))
+                        .flatMap(noted -> noted.creating().stream())
+                        .map(creating -> new TableFolders(creating.folders())),
                 context.manifest().tablets().stream()
                         .filter(_ -> epoch.hadTablets())
                         .map(tablet -> TableFolders.of(tablet.definition())));

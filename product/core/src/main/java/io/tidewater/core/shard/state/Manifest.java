@@ -10,6 +10,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
@@ -462,6 +463,7 @@ public final class Manifest implements LogState {
             tablet.definition().schemas().forEach(schemas::release);
             writerBytes -= tablet.writerBytes();
             remove.files().forEach(garbage::addFile);
+            ledger.tabletRemoved(TableFolders.of(tablet.definition()));
             tablets.remove(new Key(remove.table(), remove.index()));
             if (tablet.isHome()) {
                 names.remove(remove.table());

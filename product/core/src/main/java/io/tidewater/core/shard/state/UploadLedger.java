@@ -1,12 +1,14 @@
 package io.tidewater.core.shard.state;
 
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.UploadEpoch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * known by its name alone (rule R12), and no table's metadata need be read to find one.
  */
 public final class UploadLedger {
-    private final Map<String, UploadEpoch> ended = new LinkedHashMap<>();
+    /** Bounds what a shard that drops tables all day adds to its snapshots. */
+    private static final int MOST_FOLDERS = 4096;
+
+    private final SequencedMap<String, UploadEpoch> ended = new LinkedHashMap<>();
     private final TreeSet<Long> gaps = new TreeSet<>();
     private final List<LogRecord.Creating> creating = new ArrayList<>();
     private @Nullable String current;
@@ -80,6 +85,20 @@ public final class UploadLedger {
         creating.add(announced);
     }
 
+    /** A former owner's upload may land after the table's folders have been emptied. The epoch that ended last is kept longest. */
+    void tabletRemoved(TableFolders folders) {
+        UploadEpoch last = ended.isEmpty() ? null : ended.lastEntry().getValue();
+        if (last != null && last.hadTablets() && last.creating().size() < MOST_FOLDERS) {
+            var note = new LogRecord.Creating(folders.stem(), last.next());
+            ended.put(
+                    last.uploads(),
+                    last.with(
+                            last.swept(),
+                            Stream.concat(last.creating().stream(), Stream.of(note))
+                                    .toList()));
+        }
+    }
+
     void apply(LogRecord.Swept swept) {
         UploadEpoch epoch = ended.get(swept.uploads());
         if (swept.uploads().equals(current)) {
@@ -87,16 +106,7 @@ public final class UploadLedger {
         } else if (swept.last()) {
             ended.remove(swept.uploads());
         } else if (epoch != null) {
-            ended.put(
-                    epoch.uploads(),
-                    new UploadEpoch(
-                            epoch.uploads(),
-                            epoch.next(),
-                            epoch.gaps(),
-                            epoch.endedAtMillis(),
-                            true,
-                            epoch.hadTablets(),
-                            epoch.creating()));
+            ended.put(epoch.uploads(), epoch.with(true, epoch.creating()));
         }
     }
 }
