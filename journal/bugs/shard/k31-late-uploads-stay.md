@@ -11,3 +11,15 @@ one at once, on purpose: the lost part may have committed those files to a base 
 | Delete what no table's metadata names | It takes a reading of all shards at one instant. A file on its way from a tablet to its home would look like an orphan, and a wrong deletion loses rows |
 
 The leak costs only storage, so it stays. `verify --json` lists such objects.
+
+## Dropped tables
+
+A dropped table's folders were emptied once, after `retention`, and no sweep listed them again. So there an upload had to be only an hour late, and not a day.
+Now the epoch that ended last notes the folders of each tablet that is removed, and its own and earlier epochs' sweeps list them. They delete by the same proof as ever. `OrphansTest` holds it.
+
+| considered | why not |
+| --- | --- |
+| A second trash list for the folders, due a day later | An order to empty a folder would lie about for a day, through any repair. And the checks that the trash empties would have to wait 24 times as long |
+| Keep the last few epochs, and look again whenever their age has doubled | Safe, and would pass the test. But only a node that was frozen for a day in mid-upload needs it, and every takeover would cost several more listings of every table. Not built |
+
+It does not cover an owner that drops the table itself and is then frozen for an hour in mid-upload, nor more than 4,096 drops in a shard after one takeover.

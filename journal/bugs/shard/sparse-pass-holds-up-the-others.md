@@ -17,3 +17,6 @@ And passes that had failed started there, so a sound bucket's table that had fai
 
 **Cost.** Passes may hold a further third of `row-memory`. A piece is about 100 MB at most, so that is one such table on a heap of 2 GiB, and six from 6.5 GiB. Beyond that, and on smaller heaps,
 other sparse tables of its bucket still wait for it. Dense ones do not. `WorkerPoolTest` holds that as an expected failure.
+
+**Considered later, and not built:** putting the decoded rows down, and making the same steps again when the upload ends. The steps do repeat exactly. But each such pass still holds two steps' files, up to 16 MiB,
+and must stop counting as a worker. So it moves the limit about sixfold, and removes it only if the uploads are cancelled too, which on a slow store is the rejected failure again.

@@ -31,7 +31,7 @@ made no progress for the whole 30 s. I did not find why.
 
 ## Bystanders in a flood
 
-Other tables' appends wait about 2 s at the p99 in the simulator, and their burst takes 4.3 to 5.6 s, against a limit of 4.9. That is not mended. What I learned:
+Other tables' appends wait about 2 s at the p99 in the simulator, and their burst takes 4.3 to 5.6 s, against a limit of 4.9. That was [mended later](../shard/a-flood-gets-what-is-left.md). What I learned:
 
 | guess | result |
 | --- | --- |
