@@ -5,7 +5,9 @@ import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Rule;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +20,7 @@ class RemovalQueueTest {
             story.write(1);
             story.checkpoint();
             List<TableName> others = tablesWithARow(story, 8);
-            var rewrite = story.hold(uploading(ToyLake.DATA_SUFFIX));
+            var rewrite = holdFilesOf(story, List.of(ORDERS));
             story.await(story.client.addColumn(ORDERS));
             story.untilHit(rewrite);
 
@@ -32,7 +34,7 @@ class RemovalQueueTest {
         try (var story = new Story(Story.hasty().shards(12), 1)) {
             List<TableName> tables = tablesWithARow(story, 40);
             List<TableName> emptied = tables.subList(30, 40);
-            var rewrites = story.hold(uploading(ToyLake.DATA_SUFFIX));
+            var rewrites = holdFilesOf(story, tables.subList(0, 30));
             tables.subList(0, 30).forEach(table -> story.await(story.client.addColumn(table)));
             story.pass(1);
             assertThat(rewrites.hits()).as("two on each node").isGreaterThanOrEqualTo(6);
@@ -41,6 +43,15 @@ class RemovalQueueTest {
             assertSoonEmptied(story, emptied);
             rewrites.lift();
         }
+    }
+
+    private static Rule<?, ?> holdFilesOf(Story story, List<TableName> tables) {
+        List<String> stems = tables.stream()
+                .map(table -> story.cluster.auditors().history().tablet(table, 0))
+                .map(home -> TableFolders.of(home.definition()).stem())
+                .toList();
+        return story.hold(uploading(ToyLake.DATA_SUFFIX)
+                .and(request -> stems.stream().anyMatch(request.key()::startsWith)));
     }
 
     private static List<TableName> tablesWithARow(Story story, int count) {
