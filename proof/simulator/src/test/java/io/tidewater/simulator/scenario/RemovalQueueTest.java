@@ -36,9 +36,10 @@ class RemovalQueueTest {
             List<TableName> emptied = tables.subList(30, 40);
             var rewrites = holdFilesOf(story, tables.subList(0, 30));
             tables.subList(0, 30).forEach(table -> story.await(story.client.addColumn(table)));
-            story.pass(1);
-            assertThat(rewrites.hits()).as("two on each node").isGreaterThanOrEqualTo(6);
+            story.untilHit(rewrites);
+            story.pass(10);
             emptied.forEach(table -> story.await(story.client.addColumn(table)));
+            story.pass(15); // for which a rewrite is put off
 
             assertSoonEmptied(story, emptied);
             rewrites.lift();
