@@ -26,15 +26,29 @@ Seeds 1 to 3 of `TroubleTest`'s flood. Every row stored 1,850 to 2,010 batches a
 | that, with either of the two rules above | 1.0 to 1.1 | 3.5 to 6.5 |
 | that, and a waiting job hurries those that hold its memory (ten seeds) | 0.9 to 1.5 | 3.5 to 5.2 |
 | that, but packs rise when a table waits with less than a turn of rows | 1.4 to 2.2 | 4.8 to 5.9 |
-| **as kept:** in place of that, they rise when half of the tables wait | 1.0 to 1.3 | 4.1 to 4.9 |
+| in place of that, they rise when half of the tables wait | 1.0 to 1.3 | 4.1 to 4.9 |
 
 The burst of 6.4 s was one checkpoint. A background pass held the memory that it needed, and its slices were due 5 s later, behind every pack.
+
+A change to the logs then shifted the draws, and one seed in five missed the burst's limit again. So I went on, from that last row. The calm burst now took 2.7 to 3.0 s.
+
+| change | seeds | others' append p99, s | their burst, s |
+| --- | --- | --- | --- |
+| none | 5 | 1.1 to 1.6 | 3.8 to 5.2 |
+| lost: checkpoints' passes rise to normal priority in a flood | 6 | 1.1 to 1.9 | 4.3 to 7.5 |
+| by itself: a flood's packs are due after 15 s, not 5 | 3 | 1.0 to 1.7 | 3.7 to 5.7 |
+| by itself: a flood is not let in while checkpoints share busy workers, for 5 s at most | 6 | 1.1 to 1.9 | 3.1 to 5.1 |
+| both | 6 | 1.1 to 1.9 | 3.1 to 5.1, with two seeds 0.7 s quicker |
+| **as kept:** both, with 10 s. Packs rise only for more than half of the tables, once a sixteenth of the memory has been counted | 10 | 0.9 to 1.5 | 3.6 to 4.3 |
+
+The older rule, that a flood leaves half the memory free for checkpoints, hardly bit here: with four buckets each sees more room than the node has. And the first line to wait had been
+"half of the tables", since none had been counted yet. As kept, the cluster stores 1,870 to 1,950 batches a second, against 1,910 to 1,990 at the start. None of this has been run on real nodes.
 
 ## Wrong guesses
 
 - **That rows on their way were the cause.** Bounding them gained little, and a bound of 300 KB raised the p99 to 4.6 s: with the flood held back, quiet tables looked the greediest.
 - **That memory would fill if packs fell behind.** With few tables it does not, since each waits at a sixteenth. In `CascadeTest`, where every table's load doubles, packs then never rose.
-  It served 92% in place of 98%, and did not recover. Where most tables wait there is nobody to spare, and late socket threads do more work in each read. As kept it serves 97 to 98% on two seeds.
+  It served 92% in place of 98%, and did not recover. Where most tables wait there is nobody to spare, and late socket threads do more work in each read. As kept it serves 97% on two seeds.
 
 ## Still open
 

@@ -37,6 +37,7 @@ final class Appetites {
     private final Account all = new Account();
     private final long fadeAfterBytes;
     private long sinceFading;
+    private boolean hasFaded;
 
     /** @param fadeAfterBytes an eighth is forgotten each time that so many bytes have been let in */
     Appetites(long fadeAfterBytes) {
@@ -48,15 +49,17 @@ final class Appetites {
         sinceFading += bytes;
         if (sinceFading >= fadeAfterBytes) {
             sinceFading = 0;
+            hasFaded = true;
             all.fade();
         }
     }
 
-    /** How many tables have lately been let in. */
-    int tables() {
-        return all.parts.values().stream()
+    /** Whether so many are most of the tables that have lately been let in. It takes some bytes to see them all. */
+    boolean areMost(int tables) {
+        int known = all.parts.values().stream()
                 .mapToInt(namespace -> namespace.parts.size())
                 .sum();
+        return hasFaded && 2 * tables > known;
     }
 
     /**

@@ -10,6 +10,7 @@ import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.runtime.Turn;
+import io.tidewater.store.Due;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ final class Backlog {
     /** So a flood pauses when checkpoints begin, and leaves them the cores, but goes on if they never end. */
     private static final double MOST_LEFT_FREE_FOR_CHECKPOINTS = 1 / 2.0;
 
+    /** A table with a backlog has this much once it has lately had a third of what the greediest has. */
+    private static final double GREED_OF_A_FLOOD = 2 / 3.0;
+
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
     /** A round of packs frees so much at once that nobody waits for a while, though the flood is still there. */
@@ -59,7 +63,7 @@ final class Backlog {
     private record Ranked(RowMemory.Line line, double greed) {}
 
     private final Scheduler loop;
-    private final BooleanSupplier hasCheckpoints;
+    private final Supplier<WorkerPool> workers;
     private final Appetites appetites;
     private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
@@ -76,14 +80,17 @@ final class Backlog {
     private long unmergedBytes;
     private long floodedUntilNanos;
     private long mostWaitUntilNanos;
+    private long unrivalledNanos;
+    private boolean floodPauses;
     private boolean lookDue;
     private volatile boolean wanted;
 
-    Backlog(Settings settings, MemoryPool memory, ObjectStore store, Scheduler loop, BooleanSupplier hasCheckpoints) {
-        this.hasCheckpoints = hasCheckpoints;
+    Backlog(Settings settings, MemoryPool memory, ObjectStore store, Scheduler loop, Supplier<WorkerPool> workers) {
+        this.workers = workers;
         this.loop = loop;
         this.floodedUntilNanos = loop.nanoTime();
         this.mostWaitUntilNanos = loop.nanoTime();
+        this.unrivalledNanos = loop.nanoTime();
         this.appetites = new Appetites(memory.mostBytes() / 16);
         this.settings = settings;
         this.memory = memory;
@@ -130,11 +137,15 @@ final class Backlog {
     private void lookSoon() {
         if (!lines.isEmpty()) {
             floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
-            if (2 * lines.size() >= appetites.tables()) {
+            if (appetites.areMost(lines.size())) {
                 mostWaitUntilNanos = loop.nanoTime() + MAJORITY_LINGERS.toNanos();
             }
         }
         wanted = isNearlyFull() || loop.nanoTime() - mostWaitUntilNanos < 0;
+        // While workers have a queue they have packs to make, so the pause leaves no core idle.
+        boolean rivalled = isFlooded() && !wanted && workers.get().hasCheckpoints() && workers.get().isBehind();
+        unrivalledNanos = rivalled ? unrivalledNanos : loop.nanoTime();
+        floodPauses = rivalled && loop.nanoTime() - unrivalledNanos < Due.UNHURRIED.toNanos();
         if (!lookDue && !lines.isEmpty()) {
             lookDue = true;
             loop.schedule(BETWEEN_LOOKS, this::giveTurns);
@@ -262,12 +273,15 @@ final class Backlog {
 
         @Override
         public boolean isKeptForOthers(TableName table, long waitingBytes) {
+            if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(table, waitingBytes) > GREED_OF_A_FLOOD) {
+                return true;
+            }
             if (!isShort()) {
                 return false;
             }
             survey();
             double free = fractionFree();
-            double most = hasCheckpoints.getAsBoolean() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
+            double most = workers.get().hasCheckpoints() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
             // A few rows fill no socket, and must not wait for a large batch that is stuck on its way.
             double ofATurn = Math.min(1, (double) waitingBytes / Turn.BYTES);
             most += ofATurn * Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / memory.limitBytes());

@@ -27,7 +27,7 @@ public final class Pools {
                 memory.pool(MemoryUse.ROWS),
                 env.store(),
                 env.loop(),
-                () -> workers().hasCheckpoints());
+                this::workers);
         state = new StateBudget(memory.pool(MemoryUse.STATE));
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
         workers = new WorkerPool(settings, memory, env.loop(), new Urgently(env, backlog::isMemoryWanted));

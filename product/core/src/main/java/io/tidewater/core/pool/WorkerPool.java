@@ -224,6 +224,11 @@ public final class WorkerPool implements Workers {
         return triggered.size() + triggeredStarted > 0;
     }
 
+    /** Whether any work waits for a core. */
+    boolean isBehind() {
+        return slices.hasQueue();
+    }
+
     @Override
     public boolean isInBurst() {
         return triggered.size() + triggeredStarted > workers;

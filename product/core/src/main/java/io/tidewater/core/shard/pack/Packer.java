@@ -228,9 +228,10 @@ public final class Packer {
         }
     }
 
-    /** A burst of checkpoints goes first, unless every table is about to wait for memory. */
+    /** A burst of checkpoints goes first, unless every table is about to wait for memory. A flood's packs have a queue of their own to wait out. */
     private Due due() {
-        return Due.in(memory.isNearlyFull() ? Duration.ZERO : Due.UNHURRIED, env.loop());
+        Duration slack = Due.UNHURRIED.multipliedBy(memory.isShort() ? 2 : 1);
+        return Due.in(memory.isNearlyFull() ? Duration.ZERO : slack, env.loop());
     }
 
     /** Packing does not wait for a snapshot, which frees no memory. */
