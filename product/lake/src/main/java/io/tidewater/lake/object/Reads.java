@@ -1,17 +1,18 @@
 package io.tidewater.lake.object;
 
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One reader's requests to the store that have not ended, so that it can call them off. Thread-safe. */
 public final class Reads {
-    private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
+    private final Map<Object, CompletableFuture<?>> underWay = new ConcurrentHashMap<>();
     private volatile boolean cancelled;
 
     <T> CompletableFuture<T> add(CompletableFuture<T> read) {
-        underWay.add(read);
-        read.whenComplete((_, _) -> underWay.remove(read));
+        var ticket = new Object();
+        underWay.put(ticket, read);
+        read.whenComplete((_, _) -> underWay.remove(ticket));
         if (cancelled) {
             read.cancel(false);
         }
@@ -21,6 +22,6 @@ public final class Reads {
     /** Ends those that are under way, and any that follow. */
     public void cancel() {
         cancelled = true;
-        underWay.forEach(read -> read.cancel(false));
+        underWay.values().forEach(read -> read.cancel(false));
     }
 }
