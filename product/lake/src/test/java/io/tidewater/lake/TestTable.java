@@ -81,7 +81,8 @@ final class TestTable {
 
     /** Forgets all that is cached. */
     void changeOwner() {
-        lake = new IcebergLake(store, Runnable::run, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES, history);
+        lake = new IcebergLake(
+                store, Runnable::run, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES, history);
     }
 
     void keepHistoryFor(Duration time) {

@@ -123,14 +123,13 @@ public final class RetryingStore implements ObjectStore {
         }
         var plan = new Plan<>(Purpose.GET_RANGE, key, length, () -> bucket.getRange(key, offset, length));
         return map(run(watched(plan)), found -> {
-                    byte[] bytes = found.orElseThrow(() -> missing(key));
-                    if (bytes.length != length) {
-                        throw new TidewaterException(
-                                ErrorCode.CORRUPT,
-                                "the object " + locationOf(key) + " ends before byte " + (offset + length));
-                    }
-                    return bytes;
-                });
+            byte[] bytes = found.orElseThrow(() -> missing(key));
+            if (bytes.length != length) {
+                throw new TidewaterException(
+                        ErrorCode.CORRUPT, "the object " + locationOf(key) + " ends before byte " + (offset + length));
+            }
+            return bytes;
+        });
     }
 
     /** Cancelling the result ends the request too. */

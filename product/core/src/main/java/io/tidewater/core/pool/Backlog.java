@@ -143,7 +143,10 @@ final class Backlog {
         }
         wanted = isNearlyFull() || loop.nanoTime() - mostWaitUntilNanos < 0;
         // While workers have a queue they have packs to make, so the pause leaves no core idle.
-        boolean rivalled = isFlooded() && !wanted && workers.get().hasCheckpoints() && workers.get().isBehind();
+        boolean rivalled = isFlooded()
+                && !wanted
+                && workers.get().hasCheckpoints()
+                && workers.get().isBehind();
         unrivalledNanos = rivalled ? unrivalledNanos : loop.nanoTime();
         floodPauses = rivalled && loop.nanoTime() - unrivalledNanos < Due.UNHURRIED.toNanos();
         if (!lookDue && !lines.isEmpty()) {

@@ -22,12 +22,7 @@ public final class Pools {
     public Pools(Settings settings, NodeMemory memory, Environment env) {
         this.memory = memory;
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
-        backlog = new Backlog(
-                settings,
-                memory.pool(MemoryUse.ROWS),
-                env.store(),
-                env.loop(),
-                this::workers);
+        backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), this::workers);
         state = new StateBudget(memory.pool(MemoryUse.STATE));
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
         workers = new WorkerPool(settings, memory, env.loop(), new Urgently(env, backlog::isMemoryWanted));

@@ -2,7 +2,6 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.simulator.cluster.Client;

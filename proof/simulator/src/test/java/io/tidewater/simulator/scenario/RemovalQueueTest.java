@@ -51,8 +51,8 @@ class RemovalQueueTest {
                 .map(table -> story.cluster.auditors().history().tablet(table, 0))
                 .map(home -> TableFolders.of(home.definition()).stem())
                 .toList();
-        return story.hold(uploading(ToyLake.DATA_SUFFIX)
-                .and(request -> stems.stream().anyMatch(request.key()::startsWith)));
+        return story.hold(
+                uploading(ToyLake.DATA_SUFFIX).and(request -> stems.stream().anyMatch(request.key()::startsWith)));
     }
 
     private static List<TableName> tablesWithARow(Story story, int count) {

@@ -158,8 +158,11 @@ class StallTest {
             for (int number = 0; number < 4; number++) {
                 var table = new TableName("shop", "t" + number);
                 story.await(story.client.createTable(table, 1));
-                Client.Writer writer = story.await(story.newClient().open(table, "job"));
-                IntStream.range(0, 16).forEach(_ -> keepWriting(writer, busy));
+                // One stream's batches would be joined into a large append, which may then be left waiting too.
+                Client job = story.newClient();
+                IntStream.range(0, 16)
+                        .mapToObj(stream -> story.await(job.open(table, "job-" + stream)))
+                        .forEach(writer -> keepWriting(writer, busy));
             }
             story.pass(1);
 
