@@ -28,6 +28,9 @@ final class Outliers {
 
     private static final double MOST_SHARES = 1.4;
 
+    /** In a large cluster some node is always late. Any more, and the outliers are only the first to be full. */
+    private static final double STRAGGLERS = 0.05;
+
     private record Wait(long low, long high) {}
 
     private final Survey survey;
@@ -121,7 +124,8 @@ final class Outliers {
      * and beyond that only those that hardly serve. Room is told by waits, since a node can be full far below its rating.
      */
     private Stream<NodeStatus> affordable(List<NodeStatus> outliers) {
-        if (able.stream().filter(node -> !hasRoom(node)).count() <= mostToSpare()) {
+        long withoutRoom = able.stream().filter(node -> !map.setsAside(node) && !outliers.contains(node) && !hasRoom(node)).count();
+        if (withoutRoom <= STRAGGLERS * able.size()) {
             return outliers.stream();
         }
         int onSuspicion = able.stream().anyMatch(map::setsAside) ? 0 : 1;
@@ -131,8 +135,7 @@ final class Outliers {
     }
 
     private boolean hasRoom(NodeStatus node) {
-        return !map.setsAside(node)
-                && !isFull(node)
+        return !isFull(node)
                 && answersOf(node).high() <= timing.prompt().toMillis();
     }
 

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement's rule, applied again and again to a model of a cluster. */
@@ -445,6 +446,17 @@ class PlacementTest {
         writes.put("n5", List.of(new BucketWait(0, 4, 2_000, 2_400)));
         write();
         assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1", "n4", "n5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 1"})
+    void aLargeClusterLacksRoomOnceOverATwentiethOfItsOtherNodesAreLate(int late, int emptied) {
+        growTo(24);
+        IntStream.range(10, 10 + late).forEach(index -> answers.put("n" + index, new PeerWait("n" + index, 5, 30)));
+        answerIn(300, "n1", "n2", "n3");
+        write();
+
+        assertThat(map.aside()).hasSize(emptied);
     }
 
     private void answerIn(long millis, String... nodes) {
