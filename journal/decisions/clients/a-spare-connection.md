@@ -31,6 +31,15 @@ The finite simulator shows the same. Three nodes lose one 0.2 s into the burst. 
 | an idle spare, used once it is heard | 0.23 to 0.31 | 3.9 to 4.5 | 1.3 to 1.4 | 4.2 to 4.7 | 0.55 to 0.60 |
 | **an idle spare, used once it answers within 1 s** (seed 1 for the faults) | 0.23 | 4.2 | 1.3 | 4.3 | 0.64 to 0.68 |
 
+On the five real cores, at a quarter of the size, each figure is one run. The last build also had other changes.
+
+| | checkpoint p99 | append p99 | longest gap |
+| --- | --- | --- | --- |
+| one connection | 3.2, 7.5 | 0.82, 2.6 | 1.3, 4.7 |
+| a second owner | 3.0, 2.6 | 0.57, 0.68 | 1.1, 1.1 |
+| the spare | 1.9 | 0.57 | 0.85 |
+| the spare, with a freeze | 2.7 | 1.5 | 2.0 |
+
 - **A second owner** is "Give a job that writes to several owners a second connection before it needs one". It is the simplest, and the simulator said that it saved 8% of the cores.
   Real runs said otherwise: the load used 0.95 cores against 0.77. A profile of a node put a socket's read and write at 55 µs and a relayed batch at 10, so it would cost 0.2 cores more.
   The simulator prices a relayed byte too high against a packet.

@@ -54,7 +54,7 @@ I froze three of 30 simulated nodes in turn, each 0.2 s into a burst of 726 chec
 | all alike | not run | 2.2, 2.2, 2.2 | 3.2 |
 | every fifth at 40% of the speed | 3.0, 3.3, 3.5 | 3.2, 3.6, 4.5 | 5.7 |
 
-Jobs that were connected to the frozen node, and relays to it, left in time. The slowest calls showed three other delays. **None is mended.**
+Jobs that were connected to the frozen node, and relays to it, left in time. The slowest calls showed three other delays. [They were mended later](frozen-starved-and-full-nodes.md).
 
 - A standby that is slow itself [accuses later](judging-by-waits.md#a-slow-node-accuses-later), though other watchers have already sent the jobs to it.
 - It refuses those jobs meanwhile, so their pauses grow to 2 s. Their route does not change when it takes over, so nothing wakes them. It could hold their calls instead.

@@ -124,7 +124,9 @@ final class Outliers {
      * and beyond that only those that hardly serve. Room is told by waits, since a node can be full far below its rating.
      */
     private Stream<NodeStatus> affordable(List<NodeStatus> outliers) {
-        long withoutRoom = able.stream().filter(node -> !map.setsAside(node) && !outliers.contains(node) && !hasRoom(node)).count();
+        long withoutRoom = able.stream()
+                .filter(node -> !map.setsAside(node) && !outliers.contains(node) && !hasRoom(node))
+                .count();
         if (withoutRoom <= STRAGGLERS * able.size()) {
             return outliers.stream();
         }
@@ -135,8 +137,7 @@ final class Outliers {
     }
 
     private boolean hasRoom(NodeStatus node) {
-        return !isFull(node)
-                && answersOf(node).high() <= timing.prompt().toMillis();
+        return !isFull(node) && answersOf(node).high() <= timing.prompt().toMillis();
     }
 
     private boolean hardlyServes(NodeStatus node) {
