@@ -28,6 +28,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### A shard's streams, packs and merges
 
+- [A flood gets the time that other tables leave](decisions/shard/a-flood-gets-what-is-left.md)
 - [A limit on a namespace's rate that holds for the whole cluster](decisions/shard/a-limit-for-the-cluster.md)
 - [Timers look only at tablets that have changed or fallen due](decisions/shard/agendas.md)
 - [Making a backlog cheap](decisions/shard/backlogs.md) (of an unreleased commit)
@@ -69,6 +70,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md)
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
+- [Others' word for a death, a measured capacity, and a stricter test of room](decisions/control/frozen-starved-and-full-nodes.md)
 - [Telling a slow node from a slow cluster, a slow bucket and a busy node](decisions/control/judging-by-waits.md)
 - [12, 24 and 300 small nodes in trouble, on one machine](decisions/control/many-small-nodes-in-trouble.md)
 - [Membership at 300 nodes](decisions/control/membership-at-scale.md) Can 300 nodes all ping each other? (superseded)
@@ -81,6 +83,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A slow node looked like an idle one](decisions/control/shedding.md) Why did a slow node look idle? (superseded)
 - [Thirty nodes, and four that never caught up](decisions/control/slow-links.md) Why did four nodes of thirty never catch up? (superseded in part)
 - [Thirty nodes on separate machines](decisions/control/thirty-nodes.md) What did it do on thirty machines? (superseded)
+- [Thirty nodes, beside a control](decisions/control/thirty-nodes-beside-a-control.md)
 - [Thirty nodes with default settings](decisions/control/thirty-nodes-by-default.md) Why did thirty nodes with default settings fall behind?
 - [Thirty nodes that keep up, and their tail](decisions/control/thirty-nodes-under-load.md) (of an unreleased commit)
 - [Two questions that only separate machines can answer](decisions/control/two-questions-for-separate-machines.md)
@@ -119,6 +122,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Clients
 
 - [A job has one connection, and nodes relay its appends](decisions/clients/a-job-has-one-connection.md)
+- [A writer keeps a spare connection](decisions/clients/a-spare-connection.md)
 - [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
 - [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
@@ -128,6 +132,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
 - [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
 - [A checkpoint, seal or scan waits for its own client's batches](decisions/clients/reads-wait-for-own-batches.md)
+- [Spark and Flink share one writer, and small tasks carry their rows to the commit](decisions/clients/spark-and-flink.md)
 - [One set of value rules, and how Python follows them without a copy](decisions/clients/value-rules.md) How does Python follow the value rules without a copy?
 
 ### The command line and loading files
@@ -161,7 +166,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Why one node's gains vanished on three](decisions/speed/a-burst-on-three-nodes.md)
 - [Two costs of the harness in a burst](decisions/speed/a-cheaper-harness.md)
+- [A pass is a fifth cheaper, and commits run in rounds](decisions/speed/a-cheaper-pass.md)
 - [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
+- [One tablet at 600,000 rows a second](decisions/speed/a-hot-tablet.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
 - [The append's way from the socket to the log](decisions/speed/append-path.md) (of an unreleased commit)
 - [The append path with relays and standbys: fewer objects, and one node's highest rate](decisions/speed/appends-on-the-segmented-log.md)
@@ -180,6 +187,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The optimizing compiler stays at nice 10: under SCHED_IDLE it stops the whole node](decisions/speed/idle-compiler.md)
 - [Against Kafka with the Iceberg sink](decisions/speed/kafka-peer.md) How does Kafka with the Iceberg sink compare?
 - [The Kafka Connect sink beside Iceberg's own](decisions/speed/kafka-sink-beside-icebergs.md)
+- [All logs write on one beat, and sockets are read just before it](decisions/speed/one-beat.md)
 - [Porting the append path: bindings, fetching, and state that changes in place](decisions/speed/porting-the-append-path.md)
 - [What the signer, the store's thread, AWS-LC, the warm-up and more warm connections each gain](decisions/speed/porting-the-store-and-handshake-work.md)
 - [Reading after a burst](decisions/speed/reading-after-a-burst.md) What does it cost when every job then reads?
@@ -187,6 +195,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Python's small appends skip Arrow, and its wide ones check each column once](decisions/speed/small-appends-in-python.md)
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
 - [A checkpoint's pass leaves pages raw while cores are scarce](decisions/speed/the-copying-pass.md)
+- [The harness took two seconds of a burst that reads](decisions/speed/the-harness-in-a-burst-that-reads.md)
 - [The ported speed work, together](decisions/speed/the-ports-together.md) What did the pieces taken from 6928d7d3 gain in a whole cluster, beside format 3's fixes?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
 - [Between bursts a node pays for waking: an account of three nodes, and five changes](decisions/speed/waking-less-often.md)
@@ -261,6 +270,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [A new retention left unmerged rows for up to six hours](bugs/table/a-new-retention-left-unmerged-rows.md)
 - [A removal that came while the log was stuck never ran](bugs/table/a-removal-behind-a-stuck-log.md)
+- [Deletes queued behind other tables' maintenance](bugs/table/deletes-queue-behind-maintenance.md)
 - [A table whose bucket was down could not be dropped, and its name not used again](bugs/table/drop-waited-for-a-lost-bucket.md)
 - [A repeat of a holder's earlier commit was told that it was not stored](bugs/table/earlier-commit-called-not-stored.md)
 - [K8: a look-up that could not get its version in 3 s answered with the last one](bugs/table/k8-stale-look-up.md)
@@ -332,7 +342,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Rows, Parquet and Iceberg
 
-- [Abandoned scans of a silent store hold up other scans](bugs/lake/abandoned-scans-keep-their-memory.md)
+- [Abandoned scans of a silent store held up other scans](bugs/lake/abandoned-scans-keep-their-memory.md)
 - [Adding thousands of columns to partitioned tables ran a node out of memory](bugs/lake/joins-held-swollen-files.md)
 - [K24: a scan with over 64 MiB of unmerged rows could not carry on](bugs/lake/k24-scans-of-many-unmerged-rows.md)
 - [A snapshot's count of left-out rows overflowed](bugs/lake/left-out-rows-overflow.md)
@@ -386,6 +396,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A Java job whose class loader was closed lost its batches and exited 0](bugs/clients/closed-class-loader.md)
 - [Behind a slow proxy, copies of one log write kept each other from finishing](bugs/clients/copies-fill-a-slow-link.md)
 - [Python listed every address of an IP network](bugs/clients/endless-iterables.md)
+- [Spark and Flink took other rows for a replay, or never committed](bugs/clients/engines-skip-other-rows.md)
 - [The Java client's exit hook cost rows in programs that had a hook of their own](bugs/clients/exit-hook-fights-the-programs-own.md) (superseded)
 - [`System.exit` in a Java callback hung for 30 s and lost its status](bugs/clients/exit-in-a-callback.md)
 - [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](bugs/clients/exit-status-of-numpy.md)
@@ -508,6 +519,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N59: a large call frame was overtaken by the frames behind it](bugs/server/n59-socket-calls-out-of-order.md)
 - [N63: one call with cut-off Base64 failed its whole request](bugs/server/n63-bad-base64.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
+- [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
 - [`status TABLE` said `healthy` while that table's merge had stalled](bugs/server/stalled-table-is-healthy.md)
 - [A starting node refused catalog requests in Tidewater's own form](bugs/server/starting-node-catalog-error.md)
 - [`status` said `healthy` while a large batch could not be stored](bugs/server/stuck-large-batch-is-healthy.md)
@@ -518,7 +530,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Backups, restores and lost objects
 
+- [What still got past an accepted loss: a sleeper's clock, and a table without a trace](bugs/repair/a-fence-for-sleepers-without-timing.md)
 - [A repeated restore of one table succeeded though the table had changed](bugs/repair/a-repeated-restore-passed-a-changed-table.md)
+- [A restored table told a true repeat to take a new key](bugs/repair/a-restored-tables-repeated-post.md)
 - [A cluster that was wound back replaced its own backup](bugs/repair/a-wound-back-cluster-replaced-its-backup.md)
 - [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
 - [An old node's deletion could follow an accepted loss](bugs/repair/an-old-node-deletes-without-a-fate.md)
@@ -570,6 +584,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Testing
 
+- [A restored table lacked its base table, in the simulator only](bugs/testing/a-toy-version-with-two-contents.md)
 - [K15: one history check failed, and its record was lost unread](bugs/testing/k15-a-failure-whose-record-was-lost.md)
 - [K33: a test's MinIO did not start, and two test clusters could pick one port](bugs/testing/k33-test-ports.md)
 - [K34 and K36: tests that had been loosened, deleted or skipped](bugs/testing/k34-limits-that-were-loosened.md)
