@@ -15,7 +15,10 @@ final class Hedging {
     private static final double MOST_CREDIT = 20;
 
     /** A large body is more often slow for lack of bandwidth than stalled, and a second copy would halve what it has. */
-    private static final double MOST_CREDIT_FOR_LARGE = 2;
+    private static final double CREDIT_FOR_LARGE = 2;
+
+    /** With only that, chance would often leave a busy log's stalled write without a hedge. So more can be earned, up to this. */
+    private static final double MOST_SAVED_BYTES = 16 << 20;
 
     private static final long LARGE_BYTES = 1 << 20;
 
@@ -28,8 +31,8 @@ final class Hedging {
 
     Hedging(double quantile, long sizeBytes) {
         this.quantile = quantile;
-        this.mostCredit = sizeBytes < LARGE_BYTES ? MOST_CREDIT : MOST_CREDIT_FOR_LARGE;
-        this.credit = mostCredit;
+        this.mostCredit = Math.clamp(MOST_SAVED_BYTES / Math.max(1, sizeBytes), CREDIT_FOR_LARGE, MOST_CREDIT);
+        this.credit = sizeBytes < LARGE_BYTES ? MOST_CREDIT : CREDIT_FOR_LARGE;
         // Until there are samples: several usual round trips, and the transfer at 20 MB/s.
         this.delay = Duration.ofMillis(200 + sizeBytes / 20_000);
     }

@@ -113,6 +113,22 @@ class RetryingStoreTest {
     }
 
     @Test
+    void aBusyLogThatHasBeenPromptMayHedgeSeveralStallsInARow() {
+        network.usually(_ -> Fate.answered(40));
+        for (int i = 0; i < 64; i++) {
+            time.await(store.create("log/" + i, new byte[1 << 20]));
+        }
+
+        network.usually(_ -> Fate.answered(2000));
+        var stalled = IntStream.range(64, 70)
+                .mapToObj(i -> store.create("log/" + i, new byte[1 << 20]))
+                .toList();
+        time.advance(Duration.ofMillis(100));
+
+        assertThat(store.counts().hedges()).isEqualTo(stalled.size());
+    }
+
+    @Test
     void largeBodiesOnASlowLinkAreSeldomSentTwice() {
         network.usually(_ -> Fate.answered(2000));
         for (int i = 0; i < 10; i++) {
