@@ -21,7 +21,7 @@ final class PacedPolling implements IoHandler {
     private static final long STEP_NANOS = 8_000_000;
 
     /** A relay also hears of acknowledgements only by polling, and a node of pings. */
-    private static final int MOST_STEPS = 3;
+    private static final int MOST_STEPS = 2;
 
     /** The last poll before a write leaves this long for checking rows. */
     private static final long LEAD_MILLIS = 5;

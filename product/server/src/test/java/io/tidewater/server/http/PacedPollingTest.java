@@ -49,7 +49,7 @@ class PacedPollingTest {
         requestsUnderWay = 200;
         readySockets = 10;
 
-        assertThat(millisOfPollsIn(1000, 1125)).containsExactly(1016L, 1040L, 1064L, 1080L, 1096L, 1104L, 1112L, 1120L);
+        assertThat(millisOfPollsIn(1000, 1125)).containsExactly(1008L, 1024L, 1040L, 1056L, 1072L, 1088L, 1096L, 1104L, 1112L, 1120L);
     }
 
     @Test
@@ -69,7 +69,7 @@ class PacedPollingTest {
         polling.register(null);
 
         assertThat(millisOfPollsIn(1000, 1120)).hasSize(15);
-        assertThat(millisOfPollsIn(1375, 1500)).hasSize(8);
+        assertThat(millisOfPollsIn(1375, 1500)).hasSize(10);
     }
 
     private List<Long> millisOfPollsIn(long from, long to) {
