@@ -59,17 +59,29 @@ Most rows trade 3 to 5 thousandths for a millisecond of the median. So **the med
 
 ## The design
 
-A busy log writes when wall time is a multiple of `gather`. A node's logs then share their wake-ups, and a socket thread knows when an append can wait for nothing. It polls at 16, 40, 64, 80, 96, 104, 112 and 120 ms into the beat.
-Each poll's relayed appends leave in one write, so the relay needs no timer. A clock that is wrong costs an append one pause of 24 ms at most.
+A busy log writes when wall time is a multiple of `gather`. A node's logs then share their wake-ups, and a socket thread knows when an append can wait for nothing. It polls every 16 ms, and every 8 in the last third, ending 5 ms before the write.
+Each poll's relayed appends leave in one write, so the relay needs no timer. A clock that is wrong costs an append one pause of 16 ms at most.
 
 Polls stay 8 ms apart while connections are being made, since a checkpoint's client has several round trips to make. They also do when the calls come through a few sockets, since a poll reads only about a megabyte of each.
 
-The bill is by arithmetic. Twelve logs wrote 113 objects a second and now write 96, which is $0.42 an hour less. That leaves `full` at about $7.04, if it was 7.46 with the third read-back.
-The price is that a lone writer who waits for each acknowledgement makes 8 appends a second, and not 10.
+Twelve logs wrote 113 objects a second and now write 96, which is $0.42 an hour less. The price is that a lone writer who waits for each acknowledgement makes 8 appends a second, and not 10.
 
 ## Together
 
-A pair of whole runs at half the load, an hour apart, had 1,709 and 1,628 outside the compilers, with the third read-back only in the second. The median was 169 and 189 ms.
+`dense --deployed --check 0/50` on a quiet 32-core machine, alternately. Times are in ms.
+
+| | cores before the burst | steady dollars an hour | append p50 | append p99 | checkpoint p99 | longest write gap |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 3.24; 3.00; 3.11 | 7.09; 7.18; 7.15 | 185; 183; 183 | 337; 354; 317 | 1,640; 1,517; 1,863 | 462; 402; 388 |
+| after | 2.72; 2.68; 2.55 | 6.67; 6.79; 6.71 | 198; 203; 200 | 350; 352; 342 | 1,617; 1,398; 1,609 | 707; 1,857; 376 |
+
+That left the append p99 at its limit of 350, so two changes followed. **Neither has been timed.**
+
+- Those runs had up to 24 ms between polls, and 8 polls a beat. There are now 10, which by the table costs about 20 thousandths and gains 4 ms.
+- The longer beat takes a third of the logs' objects to about 1 MiB. From that size the store's client kept credit for only two hedges, and in a model of that rule 8% of late writes got none.
+  That may be the gap of 1,857 ms, since the store stalls one request in a thousand. Such writes can now save up credit for 16 MiB.
+
+`full` was not run. By arithmetic it costs $6.98.
 
 ## What else was tried or weighed
 

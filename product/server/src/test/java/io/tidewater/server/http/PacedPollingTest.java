@@ -49,7 +49,8 @@ class PacedPollingTest {
         requestsUnderWay = 200;
         readySockets = 10;
 
-        assertThat(millisOfPollsIn(1000, 1125)).containsExactly(1008L, 1024L, 1040L, 1056L, 1072L, 1088L, 1096L, 1104L, 1112L, 1120L);
+        assertThat(millisOfPollsIn(1000, 1125))
+                .containsExactly(1008L, 1024L, 1040L, 1056L, 1072L, 1088L, 1096L, 1104L, 1112L, 1120L);
     }
 
     @Test
