@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.table.TableName;
@@ -26,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Whatever makes no progress shows in the status with its cause, and leaves it when it gets on. */
 class StallTest {
@@ -151,20 +154,7 @@ class StallTest {
     @Test
     void aLargeAppendForWhichOtherTablesLeaveNoRoom() {
         try (var story = new Story()) {
-            story.cluster.setBudget(900, 0);
-            story.cluster.machines().forEach(Machine::kill);
-            story.cluster.machines().getFirst().start();
-            var busy = new AtomicBoolean(true);
-            for (int number = 0; number < 4; number++) {
-                var table = new TableName("shop", "t" + number);
-                story.await(story.client.createTable(table, 1));
-                // One stream's batches would be joined into a large append, which may then be left waiting too.
-                Client job = story.newClient();
-                IntStream.range(0, 16)
-                        .mapToObj(stream -> story.await(job.open(table, "job-" + stream)))
-                        .forEach(writer -> keepWriting(writer, busy));
-            }
-            story.pass(1);
+            AtomicBoolean busy = keepRequestMemoryFull(story);
 
             var large = story.open("large").append(63);
             story.pass(20);
@@ -181,6 +171,41 @@ class StallTest {
             story.pass(5);
             assertThat(stalls(story)).isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing keeps room for an ask that waits", withExceptions = MultipleFailuresError.class)
+    void suchAnAppendGetsItsTurnWhileTheOthersGoOn() {
+        try (var story = new Story()) {
+            AtomicBoolean busy = keepRequestMemoryFull(story);
+
+            var large = story.open("large").append(63);
+            story.pass(10);
+            boolean stored = large.isDone();
+            busy.set(false);
+            story.await(large);
+
+            assertSoftly(fault -> fault.assertThat(stored).isTrue());
+        }
+    }
+
+    /** With small appends to four tables, until the flag is cleared. */
+    private static AtomicBoolean keepRequestMemoryFull(Story story) {
+        story.cluster.setBudget(900, 0);
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().getFirst().start();
+        var busy = new AtomicBoolean(true);
+        for (int number = 0; number < 4; number++) {
+            var table = new TableName("shop", "t" + number);
+            story.await(story.client.createTable(table, 1));
+            // One stream's batches would be joined into a large append, which may then be left waiting too.
+            Client job = story.newClient();
+            IntStream.range(0, 16)
+                    .mapToObj(stream -> story.await(job.open(table, "job-" + stream)))
+                    .forEach(writer -> keepWriting(writer, busy));
+        }
+        story.pass(1);
+        return busy;
     }
 
     @Test

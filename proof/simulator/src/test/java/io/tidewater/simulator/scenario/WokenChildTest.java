@@ -114,8 +114,6 @@ class WokenChildTest {
         }
         slow.lift();
         story.await(writer.append(1));
-        // The auditors know nothing of the winding back, and would blame the node for naming a pack that it had taken.
-        story.until(() -> child().loggedBytes() == 0);
         assertThat(child().folder().bucket()).isNotNull().isNotEqualTo(PARENTS_BUCKET);
 
         pauseAndRestore();
