@@ -56,4 +56,4 @@ The older rule, that a flood leaves half the memory free for checkpoints, hardly
 - Until memory is half full nothing holds a flood back. Those first seconds now have the worst waits, of up to 1.7 s.
 - In `CascadeTest` appends' p99 is 13 to 14 s on two seeds. It was 5.5 s on one seed before, but other changes came in between, so I do not know how much of that is this one's.
 - The shifted draws made `StallTest` find an older fault. `Budget` keeps nothing back for an ask that waits, so small appends can starve a larger one at the port, and a joined backlog is such a one.
-  That story now writes through streams that have nothing to join, and the fault is among the known issues.
+  [It is mended](../../bugs/server/small-asks-starve-a-large-one.md), and the story has its old load again.

@@ -25,6 +25,9 @@ public final class Budget {
     /** A sender may always have this fraction of the limits, until all together have overdrawn by half. */
     private static final int SURE_FRACTION = 16;
 
+    /** An ask for which so many times the budget has come free, and never enough at once, is let in beside it. */
+    private static final int MOST_TURNOVERS = 2;
+
     private final long maxBytes;
     private final int maxCalls;
     private final Map<Object, Account> accounts = new HashMap<>();
@@ -33,12 +36,13 @@ public final class Budget {
     private MemoryPool pool;
     private long bytes;
 
-    /** What single calls hold beyond half of the budget. It takes no room from owners that hold little. */
+    /** What single calls hold beyond half of the budget, or beside it. It takes no room from owners that hold little. */
     private long excess;
 
     private long calls;
     private long refusals;
     private long freed;
+    private long everFreed;
 
     private static final class Account {
         final Object owner;
@@ -122,7 +126,7 @@ public final class Budget {
         return more == 0
                 || alone
                 // Others have been let in beside it, and must not cut it short.
-                || excessOf(share.heldBytes) > 0
+                || share.excessOf(share.heldBytes) > 0
                 || heldByOwner + more <= limit - bytes - more
                 || (heldByOwner + more <= maxBytes / SURE_FRACTION
                         && heldByOwner + more <= limit - (bytes - excess) - more)
@@ -133,12 +137,17 @@ public final class Budget {
         return ofSender <= limit / SURE_FRACTION && ofAll - limit <= limit / 2;
     }
 
-    private long excessOf(long heldByShare) {
-        return Math.max(0, heldByShare - maxBytes / 2);
-    }
-
     private boolean mayGrant(Account account, Share share) {
         return hasRoom(account.bytes, share, share.asked);
+    }
+
+    /** Small asks fit into each gap as it opens, and would starve a large one. To keep the gaps for it could block them behind stuck owners. */
+    private boolean letBeside(Account account, Share share) {
+        if (excess > 0 || account.bytes > 0 || everFreed - share.freedWhenAsked < MOST_TURNOVERS * maxBytes) {
+            return false;
+        }
+        share.isBeside = true;
+        return true;
     }
 
     /** Owners take turns, and each one's asks keep their order. */
@@ -146,7 +155,8 @@ public final class Budget {
         var granted = new ArrayList<Runnable>();
         freed = 0;
         for (Account account : List.copyOf(waiting)) {
-            while (!account.asks.isEmpty() && mayGrant(account, account.asks.element())) {
+            while (!account.asks.isEmpty()
+                    && (mayGrant(account, account.asks.element()) || letBeside(account, account.asks.element()))) {
                 granted.add(account.asks.remove().grant(account));
                 waiting.addLast(account);
             }
@@ -169,6 +179,8 @@ public final class Budget {
         private @Nullable Account account;
         private @Nullable Runnable onGrant;
         private long asked;
+        private long freedWhenAsked;
+        private boolean isBeside;
         private long heldBytes;
         private int heldCalls;
         private boolean released;
@@ -258,6 +270,7 @@ public final class Budget {
                 }
                 Account own = open();
                 asked = more;
+                freedWhenAsked = everFreed;
                 onGrant = granted;
                 if (own.asks.isEmpty() && mayGrant(own, this)) {
                     now = grant(own);
@@ -305,6 +318,10 @@ public final class Budget {
             granted.forEach(Runnable::run);
         }
 
+        private long excessOf(long held) {
+            return isBeside ? held : Math.max(0, held - maxBytes / 2);
+        }
+
         private Account open() {
             if (account == null || account.isUnused()) {
                 account = accounts.computeIfAbsent(owner, Account::new);
@@ -342,6 +359,7 @@ public final class Budget {
             Account own = account;
             if (own != null) {
                 freed += heldBytes;
+                everFreed += heldBytes;
                 hold(own, -heldBytes);
                 if (onGrant != null) {
                     own.asks.remove(this);

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
@@ -50,6 +52,31 @@ class BudgetTest {
         small.release();
 
         assertThat(granted).containsExactly(small, huge);
+    }
+
+    @Test
+    void largeAsksThatSmallOnesKeepPassingGetInOneAtATime() {
+        var small = new ArrayDeque<Budget.Share>();
+        var tables = new AtomicInteger();
+        while (small.size() < 80) {
+            small.add(ask("small" + tables.getAndIncrement(), MIB));
+        }
+        Budget.Share first = ask("first", 40 * MIB);
+        Budget.Share second = ask("second", 40 * MIB);
+        Runnable turnOver = () -> {
+            for (int i = 0; i < 300; i++) {
+                small.remove().release();
+                small.add(ask("small" + tables.getAndIncrement(), MIB));
+                assertThat(granted).contains(small.getLast());
+            }
+        };
+
+        turnOver.run();
+        assertThat(granted).contains(first).doesNotContain(second);
+
+        first.release();
+        turnOver.run();
+        assertThat(granted).contains(second);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
@@ -43,6 +44,7 @@ public final class Machine {
     private Host host;
     private Node node;
     private NodeMemory memory;
+    private Budget requestMemory;
 
     Machine(Cluster cluster, String address) {
         this.cluster = cluster;
@@ -65,6 +67,10 @@ public final class Machine {
     /** The current run of the process, or the last. */
     public Host host() {
         return host;
+    }
+
+    public Budget requestMemory() {
+        return requestMemory;
     }
 
     public MemoryPool memoryFor(MemoryUse use) {
@@ -127,6 +133,7 @@ public final class Machine {
         var launched = new Node(address, cluster.settings(), memory, environment);
         Scheduler sockets = process.newThread();
         var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));
+        requestMemory = port.requestMemory();
         cluster.network().listen(process, sockets, port);
         process.hardware().ifPresent(_ -> launched.watchForLag(sockets));
         cluster.network().handshakesOf(process).ifPresent(launched::watchForLag);

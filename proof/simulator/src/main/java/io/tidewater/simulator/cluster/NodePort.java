@@ -45,6 +45,10 @@ final class NodePort implements Network.Port {
                 cluster.allowanceBytes());
     }
 
+    Budget requestMemory() {
+        return port.clients();
+    }
+
     /** The node has started. */
     void serve() {
         sessions = new Sessions(port, sockets);

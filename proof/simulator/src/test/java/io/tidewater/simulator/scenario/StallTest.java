@@ -2,7 +2,6 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.table.TableName;
@@ -11,6 +10,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
@@ -27,8 +27,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Whatever makes no progress shows in the status with its cause, and leaves it when it gets on. */
 class StallTest {
@@ -152,11 +150,41 @@ class StallTest {
     }
 
     @Test
-    void aLargeAppendForWhichOtherTablesLeaveNoRoom() {
+    void smallAppendsThatFillEveryGapStarveNeitherALargeOneNorABacklog() {
         try (var story = new Story()) {
-            AtomicBoolean busy = keepRequestMemoryFull(story);
+            story.cluster.setBudget(900, 0);
+            story.cluster.machines().forEach(Machine::kill);
+            story.cluster.machines().getFirst().start();
+            var busy = new AtomicBoolean(true);
+            for (int number = 0; number < 4; number++) {
+                var table = new TableName("shop", "t" + number);
+                story.await(story.client.createTable(table, 1));
+                Client.Writer writer = story.await(story.newClient().open(table, "job"));
+                IntStream.range(0, 16).forEach(_ -> keepWriting(writer, busy));
+            }
+            story.pass(1);
 
             var large = story.open("large").append(63);
+            story.pass(20);
+            assertThat(large).isCompleted();
+            story.pass(20);
+            assertThat(stalls(story)).isEmpty();
+            busy.set(false);
+        }
+    }
+
+    @Test
+    void aLargeAppendForWhichOtherCallsLeaveNoRoom() {
+        try (var story = new Story()) {
+            story.cluster.setBudget(900, 0);
+            story.cluster.machines().forEach(Machine::kill);
+            Machine only = story.cluster.machines().getFirst();
+            only.start();
+            Client.Writer writer = story.open("large");
+            Budget.Share stuck = only.requestMemory().shareOf("a call that never ends");
+            stuck.addBytes(450);
+
+            var large = writer.append(63);
             story.pass(20);
             assertThat(stalls(story)).isEmpty();
             story.pass(20);
@@ -166,46 +194,11 @@ class StallTest {
                 assertThat(stall.cause()).contains("request-memory");
             });
 
-            busy.set(false);
+            stuck.release();
             story.await(large);
             story.pass(5);
             assertThat(stalls(story)).isEmpty();
         }
-    }
-
-    @Test
-    @ExpectedToFail(value = "Nothing keeps room for an ask that waits", withExceptions = MultipleFailuresError.class)
-    void suchAnAppendGetsItsTurnWhileTheOthersGoOn() {
-        try (var story = new Story()) {
-            AtomicBoolean busy = keepRequestMemoryFull(story);
-
-            var large = story.open("large").append(63);
-            story.pass(10);
-            boolean stored = large.isDone();
-            busy.set(false);
-            story.await(large);
-
-            assertSoftly(fault -> fault.assertThat(stored).isTrue());
-        }
-    }
-
-    /** With small appends to four tables, until the flag is cleared. */
-    private static AtomicBoolean keepRequestMemoryFull(Story story) {
-        story.cluster.setBudget(900, 0);
-        story.cluster.machines().forEach(Machine::kill);
-        story.cluster.machines().getFirst().start();
-        var busy = new AtomicBoolean(true);
-        for (int number = 0; number < 4; number++) {
-            var table = new TableName("shop", "t" + number);
-            story.await(story.client.createTable(table, 1));
-            // One stream's batches would be joined into a large append, which may then be left waiting too.
-            Client job = story.newClient();
-            IntStream.range(0, 16)
-                    .mapToObj(stream -> story.await(job.open(table, "job-" + stream)))
-                    .forEach(writer -> keepWriting(writer, busy));
-        }
-        story.pass(1);
-        return busy;
     }
 
     @Test
