@@ -25,6 +25,8 @@ One node, as deployed, on six Zen 5 cores that it shared with the load and the s
 
 The last row also encodes each piece on several cores, which came with other work. The node used 1.7 cores. In the fifth row the log worked its backlog off very slowly, so the largest write stays at 16 MiB.
 
+`scripts/trouble hot-tablet`, once, on three nodes of 4 cores beside other runs, then stored 608,000 rows a second on 1.94 cores. Checkpoints had a p50 of 1.61 s and a p99 of 2.23, so **the aim of 2 s is missed at that rate.** At 400,000 the p99 was 1.69 s.
+
 A pass holds only the pieces that it is working on, so a larger one needs little more memory. Pieces are of one size, and the 16 MiB at which a tablet is sealed still make one file.
 No full write goes out behind one that has taken a second, so a bucket that is down gets no more connections than it did.
 
@@ -34,11 +36,13 @@ Beginning the next pass while the last one commits would take about 0.4 s off a 
 
 ## One node's highest rates
 
-One run of each, with fewer cores than the four that the aims are for.
+One run of each. Those on four cores were on another machine, beside other runs. **Both aims are missed there,** though my runs on fewer cores had suggested otherwise.
 
 | rows in a batch | cores | rows a second | the slowest 5 s | aim on four cores |
 | --- | --- | --- | --- | --- |
-| 1 | 3 | 330,000 | 200,000 | 400,000 |
-| 1,000 | 2 | 806,000 | 582,000 | 1,300,000 |
+| 1 | 3 | 330,000 | 200,000 | |
+| 1 | 4 | 324,000 | 218,000 | 400,000 |
+| 1,000 | 2 | 806,000 | 582,000 | |
+| 1,000 | 4 | 1,128,000 | 856,000 | 1,300,000 |
 
-Both are bound by the cores. With one row the loop takes 1.8 µs a batch, so it would be full at 550,000. There 7% of the node reads each batch's count of rows again, once for the snapshot and once to weigh a pack.
+All four used nine tenths of their cores or more. With one row the loop takes 1.9 µs a batch, so it would be full at about 520,000. There 7% of the node reads each batch's count of rows again, once for the snapshot and once to weigh a pack.
