@@ -1,5 +1,7 @@
 # A writer keeps a spare connection
 
+**It gained in the simulator and in small real runs. At full size [no gain was shown](#at-full-size), so the slow kill is not explained in full.**
+
 ## The problem
 
 With a kill in the burst, the longest gap in a table's writes had risen [from 1.9 s to over 3](../speed/a-burst-on-three-nodes.md#what-is-left). I logged every step of each call that took over 0.6 s, in
@@ -13,8 +15,8 @@ With a kill in the burst, the longest gap in a table's writes had risen [from 1.
 | a job of the dead node waits for `hello` | 0.3 | 1.2 to 2.3, and many then dial a third node |
 | longest gap | 0.65 | 4.7 |
 
-**The new part was the handshakes.** The release's jobs had a connection to every owner, so a kill cost them none. With [one connection](a-job-has-one-connection.md), 2,000 jobs dial just when
-two nodes have three nodes' burst. That is about 3 core-seconds on a Zen 3. A dial that waits for 2 s is followed by another, so it feeds itself.
+**At that size, the new part was the handshakes.** The release's jobs had a connection to every owner, so a kill cost them none. With [one connection](a-job-has-one-connection.md), 2,000 jobs dial just when
+two nodes have three nodes' burst. By arithmetic that is about 3 core-seconds on a Zen 3. A dial that waits for 2 s is followed by another, so it feeds itself.
 
 **The late notice was mostly the bench's.** It asked who owned the hot table at the moment of the fault, through a handshake in the burst. A kill that was due at 0.2 s came at up to 1.45 s.
 [This had been mended once](../control/what-a-fault-adds.md#the-bench-struck-late), on a line that was never released. Earlier figures for kills and pauses have the late fault.
@@ -50,8 +52,24 @@ On the five real cores, at a quarter of the size, each figure is one run. The la
 The spare is dialled only after 5 to 10 s of prompt acknowledgements, so a short job, a checkpoint and a cluster in trouble pay nothing. The price is one more handshake for each lasting job,
 and twice the sockets. At its limit a node closes idle ones first, and the job then waits twice as long before it tries again. Jobs behind a load balancer keep no spare.
 
+## At full size
+
+`dense-kill --deployed`, alternately on a quiet machine of 32 cores, with the kill on time in both. The later build has other changes too. Times are in ms.
+
+| | checkpoint p99 | append p99 | longest gap | cores before the burst |
+| --- | --- | --- | --- | --- |
+| one connection | 2,920; 2,558 | 1,088; 958 | 2,363; 2,457 | 2.66; 2.67 |
+| with the spare | 2,300; 3,037; 2,998 | 849; 1,100; 1,754 | 1,947; 2,206; 3,279 | 2.75; 2.72; 2.90 |
+
+A third run of the earlier build hung while it created its tables. The spare has the best run and the worst. No full run was traced, and neither was a real run with the spare as it was kept.
+So I took a cause that I had seen at a quarter of the size for the whole cause. The spare stays for what it did when cores were shortest, and with a freeze. Trace a full run before building more.
+
+My first suspect is the dying process. With 1.7 GB, its sockets closed 0.2 to 0.3 s after the signal, and its peers knew 0.1 s after its clients. At full size it has 6 GB, and with spares twice the sockets to close.
+If that time grows in proportion, it is about a second in which a kill looks like a freeze.
+
 ## Waits that were looked at and left
 
 - A relay refuses calls from the reset until the death is known. The pause is 50 to 100 ms, the news ends it, and the takeover is longer.
-- A killed JVM's sockets closed 0.2 to 0.3 s after the signal, presumably since the kernel frees its memory first.
-- The heirs had the packs. The checkpoints' tail is the burst's work on two thirds of the cores, and no change of order shortens that.
+- A standby that has left logs unread for a burst's first second asks for up to 24 objects of each at once, as the simulator confirmed. Four shards can so need 96 connections, where 24 are kept ready
+  for log writes. Giving `Replay.advance` a window of four ends that. It would save a handshake with the store, was not timed, and stayed out since its run of the seeds did not finish.
+- The checkpoints' tail seems to be the burst's work on two thirds of the cores, which no change of order shortens. Whether heirs read cold packs was not measured.

@@ -64,7 +64,7 @@ After the last pass a checkpoint still needs four PUTs, the end of the log write
 So 0.8 s needs the cores to be done in 0.5 s, which is 6 core-seconds. A Zen 5 needs about 10 and a Zen 3 about 14, spread over ten causes. **The target needs about twice the cores, or jobs that keep their connections and smaller passes.**
 
 Alternately with the release, the p99 was 1,700, 1,534 and 1,732 against 1,980, 2,109 and 1,984. **A kill in the burst stops some writes for longer than it did:** 3.0 to 3.5 s against 1.9.
-In a local profile the death was noticed 0.8 s after it was due, and the takeovers took 0.2 to 0.3 s. The dead node's jobs then all shook hands again, on full cores. [The handshakes were the new part](../clients/a-spare-connection.md).
+In a local profile the death was noticed 0.8 s after it was due, and the takeovers took 0.2 to 0.3 s. The dead node's jobs then all shook hands again, on full cores. [Sparing them the handshakes](../clients/a-spare-connection.md) helped only in smaller runs.
 
 ## Wrong guesses
 
