@@ -520,6 +520,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N63: one call with cut-off Base64 failed its whole request](bugs/server/n63-bad-base64.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
+- [Small appends could starve a large one for ever](bugs/server/small-asks-starve-a-large-one.md)
 - [`status TABLE` said `healthy` while that table's merge had stalled](bugs/server/stalled-table-is-healthy.md)
 - [A starting node refused catalog requests in Tidewater's own form](bugs/server/starting-node-catalog-error.md)
 - [`status` said `healthy` while a large batch could not be stored](bugs/server/stuck-large-batch-is-healthy.md)
