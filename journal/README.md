@@ -585,6 +585,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Testing
 
+- [A benchmark's set-up that never ended](bugs/testing/a-set-up-that-never-ended.md)
 - [A restored table lacked its base table, in the simulator only](bugs/testing/a-toy-version-with-two-contents.md)
 - [K15: one history check failed, and its record was lost unread](bugs/testing/k15-a-failure-whose-record-was-lost.md)
 - [K33: a test's MinIO did not start, and two test clusters could pick one port](bugs/testing/k33-test-ports.md)

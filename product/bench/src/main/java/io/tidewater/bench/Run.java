@@ -172,7 +172,13 @@ public final class Run implements AutoCloseable {
             Access rehearsal =
                     stage == null ? null : Access.of(stage.urls(), Map.of(), "rehearsal", stage.httpOptions());
             fleet.launch(plan, file.json(), access, rehearsal, part, dir.path(), rig.loadPrefix(), rig.loadCores());
-            if (!fleet.awaitReady(start == null ? Instant.now().plus(SETUP_LIMIT) : start.minus(LEAD))) {
+            Runnable running = () -> {
+                rig.requireRunning();
+                if (stage != null) {
+                    stage.requireRunning();
+                }
+            };
+            if (!fleet.awaitReady(start == null ? Instant.now().plus(SETUP_LIMIT) : start.minus(LEAD), running)) {
                 String limit = start == null ? "after " + SETUP_LIMIT.toMinutes() + " minutes" : "by the start time";
                 throw new TidewaterException(ErrorCode.UNAVAILABLE, "the tables and streams were not ready " + limit);
             }

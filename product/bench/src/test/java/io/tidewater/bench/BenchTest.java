@@ -13,6 +13,7 @@ import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.LocalCluster;
 import io.tidewater.store.s3.S3Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -145,6 +146,32 @@ class BenchTest {
                 assertThat(report.checks().tables()).isEqualTo(2);
             }
             assertThat(client.listTables()).isEmpty();
+        }
+    }
+
+    @Test
+    void aProcessThatStopsDuringTheSetUpEndsTheRunAndIsNamed() throws IOException {
+        Path kept = dir.resolve("run");
+        BenchOptions options = BenchOptions.builder(write("'nodes': 1", "'tables': 1"))
+                .nodeCores(0)
+                .keep(kept)
+                .build();
+
+        assertThatThrownBy(() -> Bench.run(options, line -> {
+                    if (line.startsWith("Creating")) {
+                        kill(kept.resolve("blob.pid"));
+                    }
+                }))
+                .hasMessageContaining("blob has stopped");
+    }
+
+    private static void kill(Path pidFile) {
+        try {
+            ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+                    .orElseThrow()
+                    .destroyForcibly();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

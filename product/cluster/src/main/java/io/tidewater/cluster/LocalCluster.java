@@ -323,15 +323,23 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Throws if a process has stopped, with the end of its log. */
+    public void requireRunning() {
+        requireRunning(members());
+    }
+
+    private static void requireRunning(List<Member> needed) {
+        for (Member member : needed) {
+            if (!member.isAlive()) {
+                throw failure(member.name() + " has stopped. The end of " + member.log() + ":\n" + member.lastWords());
+            }
+        }
+    }
+
     private void await(String what, List<Member> needed, BooleanSupplier condition) {
         long deadline = System.nanoTime() + START_LIMIT.toNanos();
         while (!condition.getAsBoolean()) {
-            for (Member member : needed) {
-                if (!member.isAlive()) {
-                    throw failure(
-                            member.name() + " has stopped. The end of " + member.log() + ":\n" + member.lastWords());
-                }
-            }
+            requireRunning(needed);
             if (System.nanoTime() - deadline > 0) {
                 throw failure("gave up waiting for " + what + " after " + START_LIMIT.toSeconds()
                         + " s; see the logs in " + dir());

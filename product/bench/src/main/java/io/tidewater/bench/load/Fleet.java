@@ -133,10 +133,15 @@ public final class Fleet implements AutoCloseable {
         return Math.min(mostHeapBytes, (long) (machine * Math.min(0.15, 0.3 / processes)));
     }
 
-    /** Waits until every table exists and every stream is open. False if the deadline comes first. */
-    public boolean awaitReady(Instant deadline) throws IOException, InterruptedException {
+    /**
+     * Waits until every table exists and every stream is open. False if the deadline comes first.
+     *
+     * @param check throws if the wait has become hopeless, since clients wait for a stopped cluster without end
+     */
+    public boolean awaitReady(Instant deadline, Runnable check) throws IOException, InterruptedException {
         while (!members.stream().allMatch(member -> Files.exists(member.desk.ready()))) {
             requireNoFailure();
+            check.run();
             if (Instant.now().isAfter(deadline)) {
                 return false;
             }

@@ -125,6 +125,11 @@ public final class OwnRig implements Rig {
     }
 
     @Override
+    public void requireRunning() {
+        cluster.requireRunning();
+    }
+
+    @Override
     public List<String> urls() {
         return founders.stream().map(Member::url).toList();
     }

@@ -36,6 +36,9 @@ public record RemoteRig(
     }
 
     @Override
+    public void requireRunning() {}
+
+    @Override
     public List<String> urls() {
         return Arrays.stream(url.split(","))
                 .filter(one -> !one.isBlank())

@@ -15,6 +15,9 @@ public interface Rig extends AutoCloseable {
     /** Returns once the cluster answers. */
     void start();
 
+    /** Throws if a process that the bench started has stopped. Call it only before the faults begin. */
+    void requireRunning();
+
     List<String> urls();
 
     /** The token and the certificates that clients need. */

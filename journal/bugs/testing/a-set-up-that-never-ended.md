@@ -1,0 +1,12 @@
+# A benchmark's set-up that never ended
+
+**The cause is not known.** One run of `dense-kill --deployed`, among 26 runs of that size, stayed at "Creating 30,000 tables" until it was cut off. Its machine was gone before anyone could read the logs.
+
+22 more set-ups did not hang. At one in 26, that happens by chance two times in five, so it shows little.
+
+I read the path of a create and of an open for a lost wake-up: the client's links and dials, the queue of handshakes, paced polls, and rounds. I found none.
+A call has no timeout of its own while its node is heard, so one that a node dropped would look like this. So would something duller.
+That line of the narration also covers the load's rehearsal on a throwaway node, and the bench watched only its load processes meanwhile.
+If that node, or either blob service, stopped, the clients waited for it without end and nothing was said.
+
+The bench now ends such a run at once, and prints the end of the stopped process's log. That does not explain the hang, but the next one will tell the two cases apart.
