@@ -7,3 +7,13 @@ logs write on one beat, and a node's capacity follows what its host withholds.
 **On the same machines in the same hour, is today's build better or worse at 30 nodes than `4eae4b96`, and how near is it to [the targets](../../../docs/scaling.md#thirty-nodes)?**
 
 One machine cannot carry a tenth of this load. It takes 30 nodes, with 20 stores and 20 load machines. The two builds will alternate on them, and three nodes at a tenth of the load give the comparison.
+
+A first attempt cost about 400 core-hours, and its results were lost before they were written down. These figures are of the second, as each run ended.
+`new` is `4c90aef0`, and `old` is `4eae4b96`. Run `t1` had three nodes. In runs with four bursts, a node froze in the third and three were killed in the fourth.
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| t1.0 new | 60 | 0.75 | 1.00 | 1.1 | 0.26, 0.6 | 1.40, 2.5 | 0.47, 0.5 |
+| t1.0 new | 90 | 0.67 | 1.20 | 1.4 | 0.60, 1.7 | 0.92, 1.8 | 1.01, 1.3 |
+
+- t1.0 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 211.6, 'p99': 422.4, 'max': 885.2}; withheld 0.29, 0.6 | 0.77, 0.9 | 0.59, 0.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
