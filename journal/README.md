@@ -181,6 +181,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [What the fixes cost together](decisions/speed/cost-of-the-fixes.md) What did the bugs' fixes cost together?
 - [Measuring a real deployment](decisions/speed/deployed-bench.md) What do TLS, partitions and a strict store cost?
 - [Fewer writes to sockets: how long an acknowledgement is held, and paced polling](decisions/speed/fewer-socket-writes.md)
+- [What the finished code measures against each aim](decisions/speed/figures-of-0.3.md)
 - [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s?
 - [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
