@@ -17,3 +17,12 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 | t1.0 new | 90 | 0.67 | 1.20 | 1.4 | 0.60, 1.7 | 0.92, 1.8 | 1.01, 1.3 |
 
 - t1.0 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 211.6, 'p99': 422.4, 'max': 885.2}; withheld 0.29, 0.6 | 0.77, 0.9 | 0.59, 0.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r1.0 new | 60 | 1.05 | 3.70 | 5.0 | 0.53, 1.7 | 0.60, 1.8 | 0.88, 3.3 |
+| r1.0 new | 90 | 1.07 | 1.76 | 2.5 | 0.45, 1.9 | 0.51, 2.2 | 0.63, 2.3 |
+| r1.0 new | 120 | 1.12 | 8.74 | 9.9 | 0.55, 2.8 | 0.53, 1.9 | 0.58, 1.8 |
+| r1.0 new | 150 | 1.37 | 4.35 | 6.8 | 0.37, 2.2 | 0.65, 2.3 | 0.66, 2.5 |
+
+- r1.0 new: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 242.6, 'p99': 1098.8, 'max': 13189.1}; withheld 0.53, 1.6 | 0.59, 1.6 | 0.75, 2.1; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
