@@ -26,3 +26,12 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 | r1.0 new | 150 | 1.37 | 4.35 | 6.8 | 0.37, 2.2 | 0.65, 2.3 | 0.66, 2.5 |
 
 - r1.0 new: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 242.6, 'p99': 1098.8, 'max': 13189.1}; withheld 0.53, 1.6 | 0.59, 1.6 | 0.75, 2.1; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r2.0 old | 60 | 1.10 | 3.68 | 5.4 | 0.24, 1.3 | 0.52, 1.9 | 0.67, 2.0 |
+| r2.0 old | 90 | 1.09 | 2.09 | 3.2 | 0.27, 1.3 | 0.38, 1.5 | 0.52, 1.7 |
+| r2.0 old | 120 | 1.14 | 3.17 | 3.7 | 0.28, 1.3 | 0.38, 1.6 | 0.81, 2.9 |
+| r2.0 old | 150 | 1.41 | 3.82 | 5.0 | 0.39, 1.1 | 0.59, 2.3 | 0.53, 2.2 |
+
+- r2.0 old: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 188.7, 'p99': 841.2, 'max': 4341.8}; withheld 0.33, 0.8 | 0.49, 1.5 | 0.65, 2.0; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
