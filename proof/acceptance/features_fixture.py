@@ -34,7 +34,12 @@ ROWS: dict[str, list[dict[str, Any]]] = {
         {"id": 4, "day": None, "price": None, "gained": "unmerged"},
     ],
     RESULTS: [{"id": 0, "note": "small"}, {"id": 1, "note": "replacing"}, {"id": 2, "note": "unmerged"}],
-    POSTED: [{"id": 0, "note": "posted"}, {"id": 1, "note": "streamed"}, {"id": 2, "note": "committed"}],
+    POSTED: [
+        {"id": 0, "note": "posted"},
+        {"id": 1, "note": "streamed"},
+        {"id": 2, "note": "committed"},
+        {"id": 3, "note": "posted before a widening"},
+    ],
 }
 ROWS[ADOPTED] = ROWS[POSTED]
 STAGED = {"id": 3, "note": "staged"}
@@ -89,13 +94,15 @@ def write_features(cluster: FrailCluster) -> None:
     settings = [*LASTING, f"--merge-age={NO_MERGES_BY_AGE}"]
     start_node(cluster, *settings, "--pack-interval=1s")
     with tidewater.connect(cluster.urls[0]) as client:
-        for table in (RESULTS, POSTED):
-            client.create_table(table, pa.schema({"id": pa.int64(), "note": pa.string()}))
+        client.create_table(RESULTS, pa.schema({"id": pa.int64(), "note": pa.string()}))
+        client.create_table(POSTED, pa.schema({"id": pa.int32(), "note": pa.string()}))
         client.limit_namespace("ruled", rows_per_second=1000, bytes_per_second=1 << 20)
         client.set_default_retention("ruled", "day", LIFETIME)
         write_changes(client)
         write_commits(client)
-        posted, streamed, committed = ROWS[POSTED]
+        posted, streamed, committed, narrow = ROWS[POSTED]
+        post_row(cluster, POSTED, narrow)
+        client.widen_column(POSTED, "id", "long")
         post_row(cluster, POSTED, posted)
         with client.stream(POSTED, "job") as stream:
             stream.append([streamed], cursor="streamed")

@@ -1,6 +1,7 @@
 """Every release opens, whole, the transactions, posts, rules and backups that an earlier one stored."""
 
 from pathlib import Path
+from urllib.error import HTTPError
 
 import pytest
 import tidewater
@@ -54,10 +55,14 @@ def assert_opens_whole(frail: FrailCluster, store: str) -> None:
         later = {"id": 9, "note": "later"}
         for table in (POSTED, ADOPTED):
             fixture.post_row(frail, table, ROWS[table][0])
+            fixture.post_row(frail, table, ROWS[table][3])
             assert tidewater.TransactionState("job", 1, 1, "committed") in client.list_transactions(table)
             with client.stream(table, "job") as stream:
                 assert stream.cursor == "streamed"
                 stream.append([later])
+    with pytest.raises(HTTPError) as refused:
+        fixture.post_row(frail, ADOPTED, {"id": 3, "note": "another row"})
+    assert b"do not send them under a new key" in refused.value.read()
 
     expected = {CHANGED: ROWS[CHANGED][1:], RESULTS: [*ROWS[RESULTS], STAGED]}
     for table, rows in ROWS.items():

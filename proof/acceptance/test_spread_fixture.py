@@ -50,3 +50,15 @@ def test_an_accepted_loss_opens_as_it_was_left(frail: FrailCluster, folder: Path
     assert writer.offset == 2
     writer.append("now")
     assert sorted(frail.read_receipt(frail.json("checkpoint", TABLE))["note"].to_pylist()) == [*rows, "now"]
+
+
+def test_format_3_keeps_the_end_of_an_incarnation_and_each_streams_first_row(frail: FrailCluster):
+    upload(ROOT / "proof/fixtures/mended-3", frail)
+    assert frail.keys("/ended/") == ["mirrors/0/ended/000/0", "mirrors/0/ended/001/0"]
+    frail.start_nodes()
+
+    writer = Writer(frail, AT_HOME)
+    writer.offset = 0
+
+    assert writer.attempt("another row").get("code") == "offset_overlap"
+    writer.append(AT_HOME)
