@@ -123,6 +123,8 @@ class LoadedPlacementTest {
         // Waits are told after 5 s, and after 6 the held log is blamed instead.
         story.world.runFor(Duration.ofMillis(4500));
         assertThat(busiestShardOf(owner).problem()).contains("appends to load.greedy have waited");
+        story.pass(1);
+        assertThat(busiestShardOf(owner).problem()).contains("the store has not taken a write");
 
         queue.lift();
         story.pass(3);

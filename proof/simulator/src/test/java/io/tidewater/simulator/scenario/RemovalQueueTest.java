@@ -38,6 +38,7 @@ class RemovalQueueTest {
             tables.subList(0, 30).forEach(table -> story.await(story.client.addColumn(table)));
             story.untilHit(rewrites);
             story.pass(10);
+            assertThat(rewrites.hits()).as("two on each node").isGreaterThanOrEqualTo(6);
             emptied.forEach(table -> story.await(story.client.addColumn(table)));
             story.pass(15); // for which a rewrite is put off
 
