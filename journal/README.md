@@ -208,6 +208,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
+- [Checking the promises on the finished 0.3.0](decisions/testing/checking-the-finished-code.md)
 - [Checking the promises of format 3](decisions/testing/checking-the-promises-of-format-3.md)
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
