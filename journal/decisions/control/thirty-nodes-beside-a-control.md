@@ -35,3 +35,12 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 | r2.0 old | 150 | 1.41 | 3.82 | 5.0 | 0.39, 1.1 | 0.59, 2.3 | 0.53, 2.2 |
 
 - r2.0 old: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 188.7, 'p99': 841.2, 'max': 4341.8}; withheld 0.33, 0.8 | 0.49, 1.5 | 0.65, 2.0; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r3.0 new | 60 | 1.04 | 3.75 | 4.7 | 0.55, 2.4 | 0.33, 2.1 | 0.55, 2.0 |
+| r3.0 new | 90 | 0.98 | 2.04 | 2.0 | 0.42, 1.8 | 0.27, 1.4 | 0.61, 2.2 |
+| r3.0 new | 120 | 1.10 | 3.31 | 5.3 | 0.47, 1.7 | 0.51, 1.5 | 0.66, 2.5 |
+| r3.0 new | 150 | 1.40 | 13.42 | 16.6 | 0.46, 2.2 | 0.56, 2.4 | 0.66, 1.6 |
+
+- r3.0 new: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 242.0, 'p99': 1371.1, 'max': 15302.7}; withheld 0.51, 1.5 | 0.38, 1.2 | 0.53, 1.4; 19 of 20 checks passed; {'snapshots': 1550, 'snapshots_expired': 0, 'tables': 5700} 
