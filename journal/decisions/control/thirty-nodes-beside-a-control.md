@@ -44,3 +44,12 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 | r3.0 new | 150 | 1.40 | 13.42 | 16.6 | 0.46, 2.2 | 0.56, 2.4 | 0.66, 1.6 |
 
 - r3.0 new: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 242.0, 'p99': 1371.1, 'max': 15302.7}; withheld 0.51, 1.5 | 0.38, 1.2 | 0.53, 1.4; 19 of 20 checks passed; {'snapshots': 1550, 'snapshots_expired': 0, 'tables': 5700} 
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r4.0 old | 60 | 1.26 | 7.94 | 5.2 | 0.52, 2.2 | 0.38, 1.3 | 0.40, 1.4 |
+| r4.0 old | 90 | 1.25 | 4.06 | 4.4 | 0.53, 2.8 | 0.45, 2.4 | 0.58, 1.7 |
+| r4.0 old | 120 | 1.25 | 5.34 | 5.8 | 0.58, 2.2 | 0.51, 1.8 | 0.75, 2.6 |
+| r4.0 old | 150 | 1.55 | 5.29 | 9.6 | 0.48, 2.7 | 0.60, 1.9 | 0.51, 1.7 |
+
+- r4.0 old: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 201.0, 'p99': 1628.2, 'max': 9322.5}; withheld 0.56, 2.0 | 0.41, 0.9 | 0.48, 1.0; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
