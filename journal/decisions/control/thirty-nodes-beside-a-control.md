@@ -53,3 +53,37 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 | r4.0 old | 150 | 1.55 | 5.29 | 9.6 | 0.48, 2.7 | 0.60, 1.9 | 0.51, 1.7 |
 
 - r4.0 old: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 201.0, 'p99': 1628.2, 'max': 9322.5}; withheld 0.56, 2.0 | 0.41, 0.9 | 0.48, 1.0; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r5.0 new | 60 | 0.84 | 1.87 | 1.4 | 0.82, 1.6 | 0.30, 0.6 | 0.47, 0.9 |
+| r5.0 new | 90 | 0.81 | 1.14 | 1.6 | 0.31, 0.6 | 0.99, 1.4 | 0.08, 0.1 |
+| r5.1 old | 60 | 0.97 | 1.45 | 1.6 | 0.57, 1.3 | 0.03, 0.0 | 0.81, 1.2 |
+| r5.1 old | 90 | 0.99 | 1.37 | 1.5 | 0.78, 1.6 | 0.24, 0.4 | 0.40, 0.6 |
+| r5.2 new | 60 | 0.73 | 1.01 | 1.0 | 0.33, 0.9 | 0.01, 0.0 | 1.26, 2.0 |
+| r5.2 new | 90 | 0.63 | 1.02 | 1.1 | 0.09, 0.1 | 0.06, 0.1 | 0.98, 2.0 |
+| r5.3 old | 60 | 0.85 | 1.63 | 1.5 | 0.44, 1.2 | 0.76, 1.4 | 0.23, 0.4 |
+| r5.3 old | 90 | 0.79 | 1.32 | 1.7 | 0.07, 0.2 | 0.73, 1.0 | 0.10, 0.1 |
+| r5.4 new | 60 | 0.65 | 1.17 | 1.3 | 0.22, 0.6 | 0.13, 0.2 | 0.54, 1.0 |
+| r5.4 new | 90 | 0.63 | 0.95 | 1.0 | 0.22, 0.4 | 0.63, 1.2 | 0.14, 0.2 |
+| r5.5 old | 60 | 0.87 | 1.27 | 1.1 | 0.14, 0.4 | 0.01, 0.0 | 0.36, 0.7 |
+| r5.5 old | 90 | 0.94 | 1.31 | 1.9 | 0.32, 0.4 | 0.47, 0.9 | 0.39, 0.4 |
+| r5.6 new | 60 | 0.84 | 1.21 | 1.0 | 0.47, 0.7 | 0.02, 0.0 | 0.53, 0.9 |
+| r5.6 new | 90 | 0.76 | 1.19 | 1.6 | 0.28, 0.5 | 0.03, 0.0 | 0.30, 0.5 |
+| r5.7 old | 60 | 1.07 | 1.37 | 1.5 | 0.71, 0.8 | 0.41, 0.7 | 0.10, 0.1 |
+| r5.7 old | 90 | 0.96 | 2.11 | 1.5 | 1.12, 2.4 | 0.70, 1.2 | 1.41, 1.8 |
+| r5.8 new | 60 | 0.72 | 0.93 | 1.1 | 0.13, 0.3 | 0.01, 0.0 | 1.57, 2.5 |
+| r5.8 new | 90 | 0.81 | 1.34 | 1.5 | 0.39, 0.8 | 0.05, 0.1 | 0.29, 0.3 |
+| r5.9 old | 60 | 0.86 | 1.24 | 1.4 | 0.32, 0.7 | 0.41, 0.7 | 0.04, 0.0 |
+| r5.9 old | 90 | 0.91 | 1.60 | 1.5 | 0.16, 0.2 | 0.14, 0.2 | 0.12, 0.1 |
+
+- r5.0 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 223.2, 'p99': 434.7, 'max': 740.9}; withheld 0.52, 1.0 | 0.43, 0.7 | 0.55, 1.0; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.1 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 188.3, 'p99': 658.4, 'max': 1455.1}; withheld 0.84, 2.2 | 0.24, 0.3 | 0.54, 0.6; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.2 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 216.8, 'p99': 396.0, 'max': 846.8}; withheld 0.26, 0.7 | 0.04, 0.0 | 0.99, 1.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.3 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 167.6, 'p99': 392.7, 'max': 952.3}; withheld 0.16, 0.2 | 0.62, 0.6 | 0.60, 1.0; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.4 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 215.4, 'p99': 406.5, 'max': 652.3}; withheld 0.14, 0.2 | 0.23, 0.3 | 0.59, 0.9; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.5 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 164.6, 'p99': 385.8, 'max': 883.2}; withheld 0.41, 0.6 | 0.22, 0.4 | 0.31, 0.4; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.6 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 216.2, 'p99': 388.1, 'max': 649.7}; withheld 0.31, 0.4 | 0.10, 0.2 | 0.52, 0.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.7 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 179.6, 'p99': 497.9, 'max': 1191.9}; withheld 0.91, 1.3 | 0.47, 0.8 | 0.53, 0.7; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.8 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 219.4, 'p99': 447.2, 'max': 1044.5}; withheld 0.15, 0.3 | 0.06, 0.1 | 0.66, 1.1; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+- r5.9 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 165.1, 'p99': 409.9, 'max': 1054.7}; withheld 0.21, 0.4 | 0.39, 0.6 | 0.20, 0.3; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
