@@ -87,3 +87,9 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 - r5.7 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 179.6, 'p99': 497.9, 'max': 1191.9}; withheld 0.91, 1.3 | 0.47, 0.8 | 0.53, 0.7; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
 - r5.8 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 219.4, 'p99': 447.2, 'max': 1044.5}; withheld 0.15, 0.3 | 0.06, 0.1 | 0.66, 1.1; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
 - r5.9 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 165.1, 'p99': 409.9, 'max': 1054.7}; withheld 0.21, 0.4 | 0.39, 0.6 | 0.20, 0.3; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r6.0 new | 165 | 1.60 | 15.70 | 12.4 | 0.46, 1.8 | 0.70, 2.6 | 0.69, 2.8 |
+
+- r6.0 new: 720000374 of 720000374 rows; appends {'count': 45344682, 'p50': 249.0, 'p99': 3455.0, 'max': 16457.7}; withheld 0.56, 1.9 | 0.62, 2.2 | 0.68, 1.3; 20 of 20 checks passed; {'snapshots': 416, 'snapshots_expired': 0, 'tables': 6000} 
