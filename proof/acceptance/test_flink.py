@@ -233,6 +233,8 @@ def test_a_job_whose_rows_would_never_be_committed_is_refused(
 ) -> None:
     with pytest.raises(JobFailed, match="turn on checkpoints"):
         flink.submit({}, folder=tmp_path, marks=tmp_path)
+    with pytest.raises(JobFailed, match="turn on checkpoints"):
+        flink.submit({}, folder=tmp_path, marks=tmp_path, legacy=True)
 
     no_last_checkpoint = CHECKPOINTS | {"execution.checkpointing.checkpoints-after-tasks-finish": False}
     with pytest.raises(JobFailed, match="turn on .*checkpoints-after-tasks-finish"):

@@ -27,6 +27,7 @@ A commit at the end of the input has the id 0, since a job without checkpoints m
 The way past a refusal was to delete the transaction's name, which now leads to a refusal itself. `accept-epoch` names one epoch, so left in a job's settings it excuses nothing later.
 
 **A wrong guess.** The check for unbounded input first believed every source. Flink's older kind calls itself unbounded even when it ends, as SQL's `VALUES` does, and the manual's own recipe was refused.
-So a job with only such sources, and no checkpoints, still runs without storing anything until they end.
+The check then passed over every older source, so an endless `SourceFunction` without checkpoints ran and stored nothing. It now passes over only input formats, which `VALUES` is, since their splits are fixed.
+The price is that a `SourceFunction` which ends, but does not say so, needs checkpoints too. Failing a running job once rows had waited some minutes was not built, since it would also fail a long bounded one.
 
 **Not mended.** A query whose folder is deleted has a new id, and stores its input again. `once` inside `foreachBatch` leaves a name for each epoch, and a table holds 100,000.

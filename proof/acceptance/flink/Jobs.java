@@ -15,6 +15,7 @@ import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
@@ -23,6 +24,24 @@ import org.apache.flink.util.ExceptionUtils;
 /** Submits a job for each line of JSON, and answers with its id or with the refusal. The test pastes the manual's recipe into it. */
 public final class Jobs {
     public record Click(long id, String url) {}
+
+    /** An endless source of Flink's older kind. */
+    public static final class Ticks implements SourceFunction<String> {
+        private volatile boolean cancelled;
+
+        @Override
+        public void run(SourceContext<String> out) throws InterruptedException {
+            for (long id = 0; !cancelled; id++) {
+                out.collect(id + " /");
+                Thread.sleep(100);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+        }
+    }
 
     public static void main(String[] arguments) throws Exception {
         var json = new ObjectMapper();
@@ -60,8 +79,10 @@ public final class Jobs {
                         new TextLineInputFormat(), new org.apache.flink.core.fs.Path(job.get("folder").asText()))
                 .monitorContinuously(Duration.ofMillis(100))
                 .build();
-        DataStream<Click> clicks = flink.fromSource(files, WatermarkStrategy.noWatermarks(), "files")
-                .uid("files")
+        var lines = job.has("legacy")
+                ? flink.addSource(new Ticks())
+                : flink.fromSource(files, WatermarkStrategy.noWatermarks(), "files");
+        DataStream<Click> clicks = lines.uid("files")
                 .map(line -> {
                     String[] words = line.split(" ");
                     if (words[1].equals("/last")) {

@@ -16,6 +16,7 @@ import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
@@ -24,7 +25,10 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
+import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.util.function.SerializableFunction;
 import org.apache.flink.util.function.SerializableSupplier;
 
@@ -105,11 +109,12 @@ public final class TidewaterSink<T>
         ReadableConfig settings = outputs.getExecutionEnvironment().getConfiguration();
         boolean checkpoints =
                 outputs.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
-        // Sources of the older kind call themselves unbounded even when they end, as SQL's VALUES does.
-        boolean endless = outputs.getTransformation().getTransitivePredecessors().stream()
-                .anyMatch(step -> step instanceof SourceTransformation<?, ?, ?> source
-                        && source.getBoundedness() != Boundedness.BOUNDED);
-        if (endless && !checkpoints) {
+        List<Transformation<?>> unbounded = outputs.getTransformation().getTransitivePredecessors().stream()
+                .filter(TidewaterSink::mayNeverEnd)
+                .toList();
+        // A source of the older kind may end though it calls itself unbounded.
+        boolean endless = unbounded.stream().anyMatch(SourceTransformation.class::isInstance);
+        if (!unbounded.isEmpty() && !checkpoints) {
             throw Target.refusal("turn on checkpoints, with " + CheckpointingOptions.CHECKPOINTING_INTERVAL.key()
                     + ". This job's input is unbounded, so without them no row would be stored");
         }
@@ -120,6 +125,14 @@ public final class TidewaterSink<T>
             throw Target.refusal("turn on " + CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH.key()
                     + ", or the rows after this job's last checkpoint would not be stored");
         }
+    }
+
+    /** An input format, such as SQL's VALUES, has a fixed list of splits, though Flink calls it unbounded. */
+    private static boolean mayNeverEnd(Transformation<?> step) {
+        return step instanceof WithBoundedness source
+                && source.getBoundedness() != Boundedness.BOUNDED
+                && !(step instanceof LegacySourceTransformation<?> older
+                        && older.getOperatorFactory() instanceof InputFormatOperatorFactory);
     }
 
     @Override
