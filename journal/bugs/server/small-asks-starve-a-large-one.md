@@ -18,3 +18,16 @@ The first answer was to give the story writers with nothing to join. That change
 ## Tests
 
 The story has its old load again, and now expects the large append to be stored and no table to stall. A second story keeps the old checks of the status, with a call that holds half of the memory and never ends.
+
+## Over plain HTTP
+
+A request does not wait for room. It is refused with `busy`, so each attempt came as a newcomer, and none was ever overdue.
+
+| option | verdict |
+| --- | --- |
+| stop reading the body, and ask as a WebSocket does | A sender who announces a body and stalls would hold its memory. Chunked and gzipped bodies have no size in advance |
+| let any refused request in, once every two turnovers | Small ones are refused too, and would take nearly every turn |
+| **remember when a request of 64 KiB or more was first refused, by its path and its size's power of two** | Chosen. Its repeat is let in by the rule above. The last 1,024 are kept |
+
+A table whose calls have all been stuck since the refusal gets no turn. One whose own small requests keep ending does, since nothing queues them behind the large one.
+`BudgetTest` has those cases, and `OverloadTest` one over real HTTP.

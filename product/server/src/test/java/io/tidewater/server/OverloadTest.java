@@ -89,6 +89,23 @@ class OverloadTest {
     }
 
     @Test
+    void aLargeBodyThatSmallOnesKeepPassingGetsIn() throws IOException {
+        String large = "{\"calls\": []}" + " ".repeat(70_000);
+        try (Socket stalled = post("/v1/calls", 30_000)) {
+            stalled.getOutputStream().write(new byte[20_000]);
+            eventually("the bytes have arrived", () -> http.metric("tidewater_request_bytes") == 20_000);
+            assertThat(http.post("/v1/calls", large).code()).isEqualTo("busy");
+
+            for (int small = 0; small < 14; small++) {
+                http.post("/v1/calls", large.substring(0, 10_000)).ok();
+            }
+
+            http.post("/v1/calls", large).ok();
+        }
+        awaitIdle();
+    }
+
+    @Test
     void aFloodOfConnectionsDisplacesIdleOnesAndNotThoseInUse() throws IOException {
         var flood = new ArrayList<Socket>();
         URI node = URI.create(http.address());

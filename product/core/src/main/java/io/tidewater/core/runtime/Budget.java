@@ -6,10 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +30,17 @@ public final class Budget {
     /** An ask for which so many times the budget has come free, and never enough at once, is let in beside it. */
     private static final int MOST_TURNOVERS = 2;
 
+    private static final int MOST_REFUSALS_KEPT = 1024;
+
     private final long maxBytes;
     private final int maxCalls;
     private final Map<Object, Account> accounts = new HashMap<>();
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private final Map<Object, Spender> senders = new HashMap<>();
+
+    /** How much had ever come free when each was first refused. */
+    private final SequencedMap<Retry, Long> refused = new LinkedHashMap<>();
+
     private MemoryPool pool;
     private long bytes;
 
@@ -48,15 +56,20 @@ public final class Budget {
         final Object owner;
         final Deque<Share> asks = new ArrayDeque<>(0);
         long bytes;
+        long freedWhenLastServed;
 
-        Account(Object owner) {
+        Account(Object owner, long everFreed) {
             this.owner = owner;
+            this.freedWhenLastServed = everFreed;
         }
 
         boolean isUnused() {
             return bytes == 0 && asks.isEmpty();
         }
     }
+
+    /** What a request that is sent again is known by. Its size tells it from the small ones that pass it. */
+    private record Retry(String name, long roughBytes) {}
 
     /** There is one for each token. */
     private static final class Spender {
@@ -143,11 +156,15 @@ public final class Budget {
 
     /** Small asks fit into each gap as it opens, and would starve a large one. To keep the gaps for it could block them behind stuck owners. */
     private boolean letBeside(Account account, Share share) {
-        if (excess > 0 || account.bytes > 0 || everFreed - share.freedWhenAsked < MOST_TURNOVERS * maxBytes) {
+        if (account.bytes > 0 || !isOverdue(share.freedWhenAsked)) {
             return false;
         }
         share.isBeside = true;
         return true;
+    }
+
+    private boolean isOverdue(long freedWhenAsked) {
+        return excess == 0 && everFreed - freedWhenAsked >= MOST_TURNOVERS * maxBytes;
     }
 
     /** Owners take turns, and each one's asks keep their order. */
@@ -178,6 +195,9 @@ public final class Budget {
         private @Nullable Spender sender;
         private @Nullable Account account;
         private @Nullable Runnable onGrant;
+        private @Nullable String retryName;
+        private long expectedBytes;
+        private boolean wasRefused;
         private long asked;
         private long freedWhenAsked;
         private boolean isBeside;
@@ -197,6 +217,14 @@ public final class Budget {
             }
         }
 
+        /** For a request that cannot wait for room. If it is refused, its wait goes on when it comes again under this name. */
+        public Share retriedAs(String name) {
+            synchronized (Budget.this) {
+                retryName = name;
+                return this;
+            }
+        }
+
         public boolean isOf(Object candidate) {
             synchronized (Budget.this) {
                 return owner.equals(candidate);
@@ -206,17 +234,22 @@ public final class Budget {
         /** Only looks, because a sender who announces a body and then stalls must not hold memory for it. */
         public void expect(long more) {
             synchronized (Budget.this) {
-                Account known = account != null ? account : accounts.get(owner);
-                if (!hasRoom(known == null ? 0 : known.bytes, this, more)) {
-                    throw busy("holds " + (bytes - heldBytes) + " bytes of other requests (request-memory)");
+                if (!fits(more)) {
+                    refuseUnlessOverdue(more);
                 }
+                expectedBytes = heldBytes + more;
             }
         }
 
         public void addBytes(long more) {
             synchronized (Budget.this) {
                 if (!released && more > 0) {
-                    expect(more);
+                    if (!fits(more)) {
+                        refuseUnlessOverdue(more);
+                        refused.remove(retryWith(more));
+                        isBeside = true;
+                        excess += heldBytes;
+                    }
                     hold(open(), more);
                 }
             }
@@ -309,6 +342,7 @@ public final class Budget {
                 }
                 released = true;
                 holdCalls(-heldCalls);
+                noteIfServed();
                 boolean ownerWaits = account != null && !account.asks.isEmpty();
                 giveBack();
                 if (!waiting.isEmpty() && (ownerWaits || freed >= WORTH_A_LOOK || bytes <= maxBytes / 4)) {
@@ -318,13 +352,49 @@ public final class Budget {
             granted.forEach(Runnable::run);
         }
 
+        private boolean fits(long more) {
+            return hasRoom(account != null ? account.bytes : bytesOf(owner), this, more);
+        }
+
+        private @Nullable Retry retryWith(long more) {
+            long size = Math.max(expectedBytes, heldBytes + more);
+            return retryName == null || size < WORTH_A_LOOK ? null : new Retry(retryName, Long.highestOneBit(size));
+        }
+
+        private void refuseUnlessOverdue(long more) {
+            Retry retry = retryWith(more);
+            if (retry != null) {
+                long since = refused.computeIfAbsent(retry, _ -> everFreed);
+                if (refused.size() > MOST_REFUSALS_KEPT) {
+                    refused.pollFirstEntry();
+                }
+                Account own = accounts.get(owner);
+                boolean ownerIsStuck = own != null && own.bytes > heldBytes && own.freedWhenLastServed <= since;
+                if (isOverdue(since) && !ownerIsStuck) {
+                    return;
+                }
+            }
+            wasRefused = true;
+            throw busy("holds " + (bytes - heldBytes) + " bytes of other requests (request-memory)");
+        }
+
+        private void noteIfServed() {
+            if (account != null && !wasRefused) {
+                account.freedWhenLastServed = everFreed;
+                Retry retry = retryWith(0);
+                if (retry != null) {
+                    refused.remove(retry);
+                }
+            }
+        }
+
         private long excessOf(long held) {
             return isBeside ? held : Math.max(0, held - maxBytes / 2);
         }
 
         private Account open() {
             if (account == null || account.isUnused()) {
-                account = accounts.computeIfAbsent(owner, Account::new);
+                account = accounts.computeIfAbsent(owner, key -> new Account(key, everFreed));
             }
             return account;
         }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BudgetTest {
     private static final long MIB = 1 << 20;
@@ -77,6 +81,78 @@ class BudgetTest {
         first.release();
         turnOver.run();
         assertThat(granted).contains(second);
+    }
+
+    @Test
+    void largeRequestsThatAreSentAgainGetInOneAtATime() {
+        Runnable turnOver = fillWithSmallRequests(80, 80);
+        assertThat(send("first", 40)).isEmpty();
+        assertThat(send("second", 40)).isEmpty();
+        assertThat(send("first", 40)).as("nothing has come free").isEmpty();
+
+        turnOver.run();
+        assertThat(send("newcomer", 40)).isEmpty();
+        Budget.Share first = send("first", 40).orElseThrow();
+        turnOver.run();
+        assertThat(send("second", 40)).isEmpty();
+
+        first.release();
+        assertThat(send("first", 40)).as("it has had its turn").isEmpty();
+        assertThat(send("second", 40)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30})
+    void aLargeRequestGetsPastItsOwnTablesSmallOnes(int writers) {
+        Runnable turnOver = fillWithSmallRequests(writers, 1);
+        assertThat(send("small0", 60)).isEmpty();
+
+        turnOver.run();
+
+        assertThat(send("small0", 60)).isPresent();
+    }
+
+    @Test
+    void aStuckTableGetsNothingBesideTheBudget() {
+        send("stuck", 10).orElseThrow();
+        Runnable turnOver = fillWithSmallRequests(70, 70);
+        assertThat(send("stuck", 40)).isEmpty();
+
+        turnOver.run();
+
+        assertThat(send("stuck", 40)).isEmpty();
+    }
+
+    /** Gives what replaces them, one by one, until thrice the budget has come free. */
+    private Runnable fillWithSmallRequests(int count, int tables) {
+        var small = new ArrayDeque<Budget.Share>();
+        var sent = new AtomicInteger();
+        Runnable add = () ->
+                small.add(send("small" + sent.getAndIncrement() % tables, 1).orElseThrow());
+        while (small.size() < count) {
+            add.run();
+        }
+        return () -> {
+            for (int i = 0; i < 300; i++) {
+                small.remove().release();
+                add.run();
+            }
+        };
+    }
+
+    /** As a body arrives over HTTP. Gives nothing if it is refused. */
+    private Optional<Budget.Share> send(String table, int mebibytes) {
+        Budget.Share share = budget.shareOf(table).retriedAs(table);
+        try {
+            share.expect(mebibytes * MIB);
+            for (int i = 0; i < mebibytes; i++) {
+                share.addBytes(MIB);
+            }
+            return Optional.of(share);
+        } catch (TidewaterException busy) {
+            share.release();
+            return Optional.empty();
+        }
     }
 
     @Test

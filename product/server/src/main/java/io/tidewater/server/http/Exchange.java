@@ -274,7 +274,7 @@ public final class Exchange implements Requester {
     void readBodyFor(Grant granted, Endpoint endpoint) {
         grant = granted;
         request.response().closeHandler(_ -> abandon());
-        share.from(granted).addCalls(1);
+        share.from(granted).retriedAs(request.path()).addCalls(1);
         parameters.tableIfAny().ifPresent(share::passTo);
         var arriving = new Body(request, share, endpoint.entry() == Endpoint.Entry.GZIP_TOO);
         request.exceptionHandler(_ -> refuse(new TidewaterException(ErrorCode.BAD_REQUEST, "the body is malformed")));
