@@ -146,10 +146,26 @@ def test_a_node_starts_though_it_cannot_write_to_its_disk(frail: FrailCluster):
     frail.start_nodes()
 
 
-def test_a_node_that_cannot_unpack_its_libraries_exits_and_says_why(frail: FrailCluster):
+def test_a_node_starts_though_its_temporary_folder_takes_no_writes(frail: FrailCluster):
     (frail.directory / "full").touch()
     options = {"TIDEWATER_JAVA_OPTS": f"-Xmx256m -Djava.io.tmpdir={frail.directory / 'full'}"}
     flags = ["--listen", frail.urls[0].removeprefix("http://"), "--dir", str(frail.directory / "0")]
+
+    with (frail.directory / "node.log").open("wb") as log:
+        node = subprocess.Popen(
+            [LAUNCHER, "node", *flags], env={**CLEAN_ENV, **frail.env, **options}, stdout=subprocess.PIPE, stderr=log
+        )
+    frail.nodes.append(node)
+
+    assert node.stdout is not None
+    assert node.stdout.readline().startswith(b"ready"), frail.log()
+    assert "libnetty_transport_native_epoll" in Path(f"/proc/{node.pid}/maps").read_text()
+
+
+def test_a_node_that_cannot_unpack_its_libraries_exits_and_says_why(frail: FrailCluster):
+    (frail.directory / "full").touch()
+    options = {"TIDEWATER_JAVA_OPTS": f"-Xmx256m -Djava.io.tmpdir={frail.directory / 'full'}"}
+    flags = ["--listen", frail.urls[0].removeprefix("http://"), "--dir", str(frail.directory / "full")]
 
     node = subprocess.run(
         [LAUNCHER, "node", *flags],

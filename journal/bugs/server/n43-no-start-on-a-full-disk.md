@@ -10,6 +10,14 @@ has is still refused. An `Error` at start closes what was opened, and the node e
 
 **Tests.** Two in `test_misfit_nodes.py`. The script now passes.
 
-**Left.** A node needs a few megabytes in the JVM's temporary folder. If that is full it exits and says so, so the script's `--tmp` form still
-shows a node that does not start. Shipping the libraries unpacked would tie the package to one platform.
-Unpacking Zstandard alone into the node's own folder was weighed too. The node would then start without epoll and BoringSSL, which also unpack there, and be slow in silence.
+**A full temporary folder** was left at first: the node exited and said so.
+
+| option | verdict |
+| --- | --- |
+| Ship the libraries unpacked | It ties the package to one platform |
+| Unpack Zstandard alone in the node's own folder | The node would start without epoll and BoringSSL, and be slow in silence |
+| Always unpack all four there | A node whose cache disk is full or read-only would no longer start |
+| **Unpack all four there if the temporary folder takes no writes, or has under 32 MiB** | Chosen. Other starts are unchanged |
+
+The test that was expected to fail has moved to `test_misfit_nodes.py`, and also requires that epoll is loaded. The one in which a node exits and says why now denies it both folders.
+Both put a file in the folder's place, so the check of free space has no test.

@@ -91,6 +91,7 @@ public final class NodeServer implements AutoCloseable {
      * failed start throws a {@link TidewaterException} that says why, and leaves nothing open.
      */
     public static NodeServer start(ServerSettings settings) {
+        NativeLibraries.findRoom(settings.find(Options.DIR).orElseGet(NodeServer::defaultDirectories));
         NodeMemory memory = settings.memory();
         ConnectApi.keepBindingsIn(memory.pool(MemoryUse.BINDINGS));
         ReplyMemory.drawFrom(memory.pool(MemoryUse.REPLIES));
@@ -323,8 +324,11 @@ public final class NodeServer implements AutoCloseable {
 
     private static Path directoryOf(ServerSettings settings, String address) {
         String name = URI.create(address).getAuthority().replaceAll("[^\\w.]+", "-");
-        return settings.find(Options.DIR)
-                .orElseGet(() -> Path.of(System.getProperty("user.home"), ".cache", "tidewater", name));
+        return settings.find(Options.DIR).orElseGet(() -> defaultDirectories().resolve(name));
+    }
+
+    private static Path defaultDirectories() {
+        return Path.of(System.getProperty("user.home"), ".cache", "tidewater");
     }
 
     private static DiskPackCache openCache(ServerSettings settings, Path directory) {
