@@ -18,7 +18,7 @@ Nothing stored has changed, and a post that succeeds at once costs what it did. 
 
 **Columns.** A table that gains columns gained them before the key was looked at, so a reused key, an overlong one or a full tablet added columns and was then refused.
 `find_key` also says what new rows would be refused for, and comes first. A post can still add its columns and then lose a race for its key, or time out.
-Preventing that would need the home's record and the tablet's to be one.
+Preventing that would need the home's record and the tablet's to be one. [The usual race is now prevented](racing-posts-add-columns.md).
 
 **A wrong turn.** At first a node with an outdated definition refused a true repeat: the body seemed to bring a column, and its key was used. `key_reused` now has the table looked up, like `bad_rows`.
 

@@ -779,6 +779,7 @@ components:
         table_id: {type: string}
         tablet: {type: integer, format: int32}
         key: {type: string}
+        columns_hash: {type: integer, format: int32, description: "Of the columns that the post is about to add. For 20 s, another for the same unused key gets busy."}
     ListStreamsCall:
       type: object
       required: [op, table, table_id, tablet]

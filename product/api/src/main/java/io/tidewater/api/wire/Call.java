@@ -206,13 +206,18 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
-    /** Asks what a tablet knows of a post's key, or of a post without one. It stores nothing. */
+    /**
+     * Asks what a tablet knows of a post's key, or of a post without one. It stores nothing.
+     *
+     * @param columnsHash of the columns that the post is about to add. For a while, another for the same unused key gets {@code busy}
+     */
     @JsonTypeName("find_key")
     record FindKey(
             TableName table,
             String tableId,
             int tablet,
-            @Nullable String key) implements ToTablet<Reply.Key> {}
+            @Nullable String key,
+            @Nullable Integer columnsHash) implements ToTablet<Reply.Key> {}
 
     @JsonTypeName("list_streams")
     record ListStreams(TableName table, String tableId, int tablet) implements ToTablet<Reply.Streams> {}

@@ -94,14 +94,13 @@ public final class Poster {
         if (!mayRepeat && !mayGain) {
             return Futures.failed(failure);
         }
-        return post.operation
-                .call(new Call.FindKey(table.name(), table.id(), tabletOf(post, table), post.key))
+        return findKey(post, table, null)
                 .thenCompose(key -> repeatInFirstSchema(post, table, key).thenCompose(rows -> {
                     if (rows.isPresent()) {
                         return Futures.completed(rows.get());
                     }
                     // The failure then has the table looked up again.
-                    return (mayGain ? bringColumns(post, table, key) : Futures.done())
+                    return (mayGain ? bringColumns(post, table) : Futures.done())
                             .thenCompose(_ -> Futures.failed(failure));
                 }));
     }
@@ -126,18 +125,26 @@ public final class Poster {
     }
 
     /** A post that is to be refused, for its rows or for its key, adds no column. */
-    private CompletableFuture<?> bringColumns(Post post, TableDefinition table, Reply.Key key) {
+    private CompletableFuture<?> bringColumns(Post post, TableDefinition table) {
         return post.body.newColumnsFor(table).thenCompose(columns -> {
             if (columns.isEmpty()) {
                 return Futures.done();
             }
-            if (key.refusal() != null) {
-                throw key.refusal().toException();
-            }
-            return post.operation
-                    .call(new Call.BringColumns(table, columns.get()))
-                    .thenAccept(_ -> {});
+            return findKey(post, table, columns.get().toString().hashCode()).thenCompose(key -> {
+                if (key.refusal() != null) {
+                    throw key.refusal().toException();
+                }
+                return post.operation
+                        .call(new Call.BringColumns(table, columns.get()))
+                        .thenAccept(_ -> {});
+            });
         });
+    }
+
+    private static CompletableFuture<Reply.Key> findKey(
+            Post post, TableDefinition table, @Nullable Integer columnsHash) {
+        return post.operation.call(
+                new Call.FindKey(table.name(), table.id(), tabletOf(post, table), post.key, columnsHash));
     }
 
     private CompletableFuture<Long> sendIfOutdated(Post post, TableDefinition tried, Throwable failure) {

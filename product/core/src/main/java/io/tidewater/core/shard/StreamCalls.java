@@ -48,6 +48,7 @@ final class StreamCalls {
 
     private final Opens opens;
     private final KeyExpirer keys;
+    private final ColumnTurns columnTurns = new ColumnTurns();
     private long rowsCounted;
 
     StreamCalls(
@@ -109,6 +110,13 @@ final class StreamCalls {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
                 .thenApply(tablet -> {
                     SavedKey known = call.key() == null ? null : tablet.keys().find(KeyExpirer.nameOf(call.key()));
+                    if (known == null && call.key() != null && call.columnsHash() != null) {
+                        columnTurns.take(
+                                call.tableId(),
+                                call.key(),
+                                call.columnsHash(),
+                                context.env().loop().nanoTime());
+                    }
                     return new Reply.Key(
                             known != null && known.hasSchema() ? known.schemaId() : null,
                             tablet.keys()

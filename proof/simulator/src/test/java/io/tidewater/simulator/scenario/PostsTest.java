@@ -2,14 +2,19 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.Poster;
+import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.check.Batch;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
@@ -18,9 +23,13 @@ import io.tidewater.simulator.world.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class PostsTest {
     private static final int KEPT_SECONDS = 60;
@@ -64,15 +73,104 @@ class PostsTest {
                 .doesNotHaveAnyElementsOfTypes(Call.DescribeTable.class);
     }
 
+    @Test
+    void ofTwoPostsThatRaceForAKeyOnlyTheStoredOneAddsItsColumn() {
+        gainColumns();
+
+        var left = postNeeding("left", story.client.router());
+        var right = postNeeding("right", story.client.router());
+
+        assertThat(List.of(story.await(left), story.await(right)))
+                .containsExactlyInAnyOrder(Optional.empty(), Optional.of(ErrorCode.KEY_REUSED));
+        assertThat(hasColumn("left")).isEqualTo(left.join().isEmpty());
+        assertThat(hasColumn("right")).isEqualTo(right.join().isEmpty());
+    }
+
+    @Test
+    void aPostWhoseNodeDiesBeforeAddingItsColumnLeavesTheKeyFree() {
+        gainColumns();
+        postHeldBeforeItsColumn("left", Futures.pending());
+
+        assertThat(story.await(postNeeding("right", story.client.router()))).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A post that needs no new column takes no turn",
+            withExceptions = MultipleFailuresError.class)
+    void aPostThatLosesItsKeyToOneWithNoNewColumnAddsNone() {
+        gainColumns();
+        CompletableFuture<Void> release = Futures.pending();
+        var slow = postHeldBeforeItsColumn("left", release);
+
+        assertThat(postNewRow("key")).isEmpty();
+        release.complete(null);
+
+        assertThat(story.await(slow)).contains(ErrorCode.KEY_REUSED);
+        assertSoftly(fault -> fault.assertThat(hasColumn("left")).isFalse());
+    }
+
+    private void gainColumns() {
+        story.await(story.client
+                .router()
+                .call(new Call.ChangeTable(
+                        story.tablet(0).definition(), new DefinitionChange.GainColumns(true), false)));
+    }
+
+    private boolean hasColumn(String name) {
+        return has(story.tablet(0).definition(), name);
+    }
+
+    private static boolean has(TableDefinition table, String column) {
+        return table.schema().fields().stream().anyMatch(field -> field.name().equals(column));
+    }
+
+    private CompletableFuture<Optional<ErrorCode>> postHeldBeforeItsColumn(
+            String column, CompletableFuture<Void> release) {
+        CompletableFuture<Void> reached = Futures.pending();
+        var outcome = postNeeding(column, new Caller() {
+            @Override
+            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
+                boolean held = call instanceof Call.BringColumns && reached.complete(null);
+                return (held ? release : Futures.done())
+                        .thenCompose(_ -> story.client.router().call(call));
+            }
+        });
+        story.await(reached);
+        return outcome;
+    }
+
+    /** Posts a new row that fits only once the table has this column. */
+    private CompletableFuture<Optional<ErrorCode>> postNeeding(String column, Caller caller) {
+        return refusalOf(poster.post(caller, ORDERS, "key", new Poster.Body() {
+            @Override
+            public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
+                if (!has(table, column)) {
+                    return Futures.failed(new TidewaterException(ErrorCode.BAD_ROWS, "there is no " + column));
+                }
+                Batch batch = story.cluster.auditors().ledger().post(table, "key", 1);
+                return Futures.completed(BatchCodec.encode(Rows.batch(table.schema(), batch.firstId(), 1)));
+            }
+
+            @Override
+            public CompletableFuture<Optional<Schema>> newColumnsFor(TableDefinition table) {
+                return Futures.completed(Optional.of(Schema.parse(column + " long")));
+            }
+        }));
+    }
+
+    private static CompletableFuture<Optional<ErrorCode>> refusalOf(CompletableFuture<Long> post) {
+        return post.handle((_, failure) -> Optional.ofNullable(failure)
+                .map(why -> TidewaterException.from(why).code()));
+    }
+
     /** Gives why it was refused, if it was. */
     private Optional<ErrorCode> postNewRow(String key) {
         Batch batch = story.cluster.auditors().ledger().post(story.tablet(0).definition(), key, 1);
-        return story.await(poster.post(
-                        story.client.router(),
-                        ORDERS,
-                        key,
-                        table -> Futures.completed(BatchCodec.encode(Rows.batch(table.schema(), batch.firstId(), 1))))
-                .handle((_, failure) -> Optional.ofNullable(failure)
-                        .map(why -> TidewaterException.from(why).code())));
+        return story.await(refusalOf(poster.post(
+                story.client.router(),
+                ORDERS,
+                key,
+                table -> Futures.completed(BatchCodec.encode(Rows.batch(table.schema(), batch.firstId(), 1))))));
     }
 }
