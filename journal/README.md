@@ -114,6 +114,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Stock readers
 
 - [A receipt's DuckDB relation reads its files on demand](decisions/readers/duckdb-over-files.md)
+- [Polars 2 and DuckDB 2 are untested](decisions/readers/polars-2-and-duckdb-2.md)
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
 - [Engines read without keys, by remote signing](decisions/readers/remote-signing.md)
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
@@ -521,6 +522,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N59: a large call frame was overtaken by the frames behind it](bugs/server/n59-socket-calls-out-of-order.md)
 - [N63: one call with cut-off Base64 failed its whole request](bugs/server/n63-bad-base64.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
+- [Posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
 - [Small appends could starve a large one for ever](bugs/server/small-asks-starve-a-large-one.md)
 - [`status TABLE` said `healthy` while that table's merge had stalled](bugs/server/stalled-table-is-healthy.md)

@@ -37,6 +37,14 @@ That is a twentieth of the node's CPU in a burst. The checkpoints' p99 differs l
 in `dense`). The price is 68 refused requests a second from each node in use. Whether S3 keeps the connection after an unsigned `HEAD /` is
 recalled, not tested.
 
+With 768 connections kept, that is nearly 200 denials a second, which may trip alarms or fill an audit trail. It stays as a known issue, since nothing could be tried against S3:
+
+| instead of an unsigned `HEAD /` | why not |
+| --- | --- |
+| a signed `HEAD` | It is billed as a read. At a recalled 0.40 USD a million, that is 0.28 USD an hour for each node |
+| `OPTIONS`, or a request that names no bucket | Whether S3 logs it, or keeps the connection after it, is unknown |
+| no warm connections | It gives up the gain above |
+
 With the steady uploads included, a checkpoint's four PUTs now cost about 1.05 ms over TLS in a first burst on that machine. The aim was to
 go under the 470 µs that a fully compiled node took without TLS; no like-for-like run was made. In a profile TLS and sockets are over half,
 the SDK's signer 11% and the checksum 5%, so a signer of our own would save about 1% of a burst, and was not written.

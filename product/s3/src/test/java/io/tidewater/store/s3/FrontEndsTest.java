@@ -3,6 +3,7 @@ package io.tidewater.store.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -40,6 +41,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** A store behind one name and four addresses, over TLS. Only Linux has more than one address on loopback. */
@@ -226,6 +229,22 @@ class FrontEndsTest {
         }
 
         assertThat(touched).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A request that the store allows is billed", withExceptions = MultipleFailuresError.class)
+    void keepingConnectionsReadySendsNothingThatTheStoreDenies() throws Exception {
+        transport.keepWarm();
+        bucket.putIfAbsent("k", BODY);
+
+        HttpExchange exchange;
+        do {
+            exchange = arrived.take();
+            answer(exchange, 200);
+        } while (exchange.getRequestMethod().equals("PUT"));
+
+        boolean signed = exchange.getRequestHeaders().containsKey("Authorization");
+        assertSoftly(fault -> fault.assertThat(signed).isTrue());
     }
 
     @Test
