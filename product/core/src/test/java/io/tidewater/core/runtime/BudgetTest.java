@@ -114,7 +114,7 @@ class BudgetTest {
 
     @Test
     void aStuckTableGetsNothingBesideTheBudget() {
-        send("stuck", 10).orElseThrow();
+        assertThat(send("stuck", 10)).isPresent();
         Runnable turnOver = fillWithSmallRequests(70, 70);
         assertThat(send("stuck", 40)).isEmpty();
 
