@@ -44,6 +44,8 @@ public final class Machine {
     private Host host;
     private Node node;
     private NodeMemory memory;
+
+    @SuppressWarnings("NullAway.Init") // launch
     private Budget requestMemory;
 
     Machine(Cluster cluster, String address) {
