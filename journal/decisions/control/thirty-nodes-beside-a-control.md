@@ -93,3 +93,8 @@ A first attempt cost about 400 core-hours, and its results were lost before they
 | r6.0 new | 165 | 1.60 | 15.70 | 12.4 | 0.46, 1.8 | 0.70, 2.6 | 0.69, 2.8 |
 
 - r6.0 new: 720000374 of 720000374 rows; appends {'count': 45344682, 'p50': 249.0, 'p99': 3455.0, 'max': 16457.7}; withheld 0.56, 1.9 | 0.62, 2.2 | 0.68, 1.3; 20 of 20 checks passed; {'snapshots': 416, 'snapshots_expired': 0, 'tables': 6000} 
+
+| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+
+- r7.0 new: 800000197 of 800000197 rows; appends {'count': 33326048, 'p50': 262.0, 'p99': 2760.7, 'max': 29622.3}; withheld 0.48, 2.0 | 0.69, 1.7 | 0.83, 2.9; 20 of 20 checks passed; {'snapshots': 0, 'snapshots_expired': 0, 'tables': 6000} 
