@@ -8,93 +8,85 @@ logs write on one beat, and a node's capacity follows what its host withholds.
 
 One machine cannot carry a tenth of this load. It takes 30 nodes, with 20 stores and 20 load machines. The two builds will alternate on them, and three nodes at a tenth of the load give the comparison.
 
-A first attempt cost about 400 core-hours, and its results were lost before they were written down. These figures are of the second, as each run ended.
-`new` is `4c90aef0`, and `old` is `4eae4b96`. Run `t1` had three nodes. In runs with four bursts, a node froze in the third and three were killed in the fourth.
+**With no fault, today's build is no worse. With faults, its two worst bursts were worse than any of the old build's, and two runs of each cannot tell that from chance.
+One burst met the target of 2 s, and every other target for waiting was missed.**
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| t1.0 new | 60 | 0.75 | 1.00 | 1.1 | 0.26, 0.6 | 1.40, 2.5 | 0.47, 0.5 |
-| t1.0 new | 90 | 0.67 | 1.20 | 1.4 | 0.60, 1.7 | 0.92, 1.8 | 1.01, 1.3 |
+A first attempt cost about 400 core-hours, and **its results were lost** before anything was written down. This is the second, which cost 263.
 
-- t1.0 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 211.6, 'p99': 422.4, 'max': 885.2}; withheld 0.29, 0.6 | 0.77, 0.9 | 0.59, 0.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+## The rig
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| r1.0 new | 60 | 1.05 | 3.70 | 5.0 | 0.53, 1.7 | 0.60, 1.8 | 0.88, 3.3 |
-| r1.0 new | 90 | 1.07 | 1.76 | 2.5 | 0.45, 1.9 | 0.51, 2.2 | 0.63, 2.3 |
-| r1.0 new | 120 | 1.12 | 8.74 | 9.9 | 0.55, 2.8 | 0.53, 1.9 | 0.58, 1.8 |
-| r1.0 new | 150 | 1.37 | 4.35 | 6.8 | 0.37, 2.2 | 0.65, 2.3 | 0.66, 2.5 |
+`new` is `4c90aef0` and `old` is `4eae4b96`, each with its own client. Nodes had 4 cores of a 6-core virtual machine, stores 5 cores and four buckets, and load machines 7 cores.
+All ran as deployed, and each run began with empty stores. No machine was left out, so **the stores and the load were not all sound.** Traffic was tunnelled, and processors may differ by up to twice.
 
-- r1.0 new: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 242.6, 'p99': 1098.8, 'max': 13189.1}; withheld 0.53, 1.6 | 0.59, 1.6 | 0.75, 2.1; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
+To fit more bursts in, `ten-times` lasted 165 s, with bursts at 60, 90, 120 and 150 s. The file has them at 90 and 170. The hot table's owner froze for 10 s in the third.
+In the fourth, its owner by then and two other nodes were killed. So a kill may still feel the freeze. The bench was patched to start once every machine was ready, and to list each wait. The scripts are in `fc95f040`.
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| r2.0 old | 60 | 1.10 | 3.68 | 5.4 | 0.24, 1.3 | 0.52, 1.9 | 0.67, 2.0 |
-| r2.0 old | 90 | 1.09 | 2.09 | 3.2 | 0.27, 1.3 | 0.38, 1.5 | 0.52, 1.7 |
-| r2.0 old | 120 | 1.14 | 3.17 | 3.7 | 0.28, 1.3 | 0.38, 1.6 | 0.81, 2.9 |
-| r2.0 old | 150 | 1.41 | 3.82 | 5.0 | 0.39, 1.1 | 0.59, 2.3 | 0.53, 2.2 |
+## The two builds
 
-- r2.0 old: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 188.7, 'p99': 841.2, 'max': 4341.8}; withheld 0.33, 0.8 | 0.49, 1.5 | 0.65, 2.0; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
+Waits are in seconds, and the runs are in their order. Withheld cores are those of the mean machine and of the worst, in the burst's first 4 s.
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| r3.0 new | 60 | 1.04 | 3.75 | 4.7 | 0.55, 2.4 | 0.33, 2.1 | 0.55, 2.0 |
-| r3.0 new | 90 | 0.98 | 2.04 | 2.0 | 0.42, 1.8 | 0.27, 1.4 | 0.61, 2.2 |
-| r3.0 new | 120 | 1.10 | 3.31 | 5.3 | 0.47, 1.7 | 0.51, 1.5 | 0.66, 2.5 |
-| r3.0 new | 150 | 1.40 | 13.42 | 16.6 | 0.46, 2.2 | 0.56, 2.4 | 0.66, 1.6 |
+| run | burst | p50 | p99 | the median node's p99 | hot table | withheld from nodes | stores | load |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, new | first | 1.05 | 3.70 | 1.74 | 5.0 | 0.53, 1.7 | 0.60, 1.8 | 0.88, 3.3 |
+| 1, new | second | 1.07 | 1.76 | 1.48 | 2.5 | 0.45, 1.9 | 0.51, 2.2 | 0.63, 2.3 |
+| 1, new | one frozen | 1.12 | 8.74 | 1.63 | 9.9 | 0.55, 2.8 | 0.53, 1.9 | 0.58, 1.8 |
+| 1, new | three killed | 1.37 | 4.35 | 1.99 | 6.8 | 0.37, 2.2 | 0.65, 2.3 | 0.66, 2.5 |
+| 2, old | first | 1.10 | 3.68 | 3.10 | 5.4 | 0.24, 1.3 | 0.52, 1.9 | 0.67, 2.0 |
+| 2, old | second | 1.09 | 2.09 | 1.47 | 3.2 | 0.27, 1.3 | 0.38, 1.5 | 0.52, 1.7 |
+| 2, old | one frozen | 1.14 | 3.17 | 1.76 | 3.7 | 0.28, 1.3 | 0.38, 1.6 | 0.81, 2.9 |
+| 2, old | three killed | 1.41 | 3.82 | 2.28 | 5.0 | 0.39, 1.1 | 0.59, 2.3 | 0.53, 2.2 |
+| 3, new | first | 1.04 | 3.75 | 1.52 | 4.7 | 0.55, 2.4 | 0.33, 2.1 | 0.55, 2.0 |
+| 3, new | second | 0.98 | 2.04 | 1.26 | 2.0 | 0.42, 1.8 | 0.27, 1.4 | 0.61, 2.2 |
+| 3, new | one frozen | 1.10 | 3.31 | 1.87 | 5.3 | 0.47, 1.7 | 0.51, 1.5 | 0.66, 2.5 |
+| 3, new | three killed | 1.40 | 13.42 | 2.16 | 16.6 | 0.46, 2.2 | 0.56, 2.4 | 0.66, 1.6 |
+| 4, old | first | 1.26 | 7.94 | 1.82 | 5.2 | 0.52, 2.2 | 0.38, 1.3 | 0.40, 1.4 |
+| 4, old | second | 1.25 | 4.06 | 2.85 | 4.4 | 0.53, 2.8 | 0.45, 2.4 | 0.58, 1.7 |
+| 4, old | one frozen | 1.25 | 5.34 | 2.06 | 5.8 | 0.58, 2.2 | 0.51, 1.8 | 0.75, 2.6 |
+| 4, old | three killed | 1.55 | 5.29 | 2.50 | 9.6 | 0.48, 2.7 | 0.60, 1.9 | 0.51, 1.7 |
 
-- r3.0 new: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 242.0, 'p99': 1371.1, 'max': 15302.7}; withheld 0.51, 1.5 | 0.38, 1.2 | 0.53, 1.4; 19 of 20 checks passed; {'snapshots': 1550, 'snapshots_expired': 0, 'tables': 5700} 
+| run | append p50 | p99 | longest | shards handed over before any fault | changes of capacity meanwhile | nodes set aside in all |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, new | 0.24 | 1.10 | 13.2 | 43 | 31 | 2 |
+| 2, old | 0.19 | 0.84 | 4.3 | 0 | | 0 |
+| 3, new | 0.24 | 1.37 | 15.3 | 50 | 33 | 1 |
+| 4, old | 0.20 | 1.63 | 9.3 | 44 | | 6 |
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| r4.0 old | 60 | 1.26 | 7.94 | 5.2 | 0.52, 2.2 | 0.38, 1.3 | 0.40, 1.4 |
-| r4.0 old | 90 | 1.25 | 4.06 | 4.4 | 0.53, 2.8 | 0.45, 2.4 | 0.58, 1.7 |
-| r4.0 old | 120 | 1.25 | 5.34 | 5.8 | 0.58, 2.2 | 0.51, 1.8 | 0.75, 2.6 |
-| r4.0 old | 150 | 1.55 | 5.29 | 9.6 | 0.48, 2.7 | 0.60, 1.9 | 0.51, 1.7 |
+Run 2 had the least starved nodes. Run 4 was starved like runs 1 and 3, and is the fairer control. That the old build then took 4 to 8 s with no fault suggests that the last entry's 5 to 7 s were no regression.
 
-- r4.0 old: 660000190 of 660000190 rows; appends {'count': 40836955, 'p50': 201.0, 'p99': 1628.2, 'max': 9322.5}; withheld 0.56, 2.0 | 0.41, 0.9 | 0.48, 1.0; 20 of 20 checks passed; {'snapshots': 1621, 'snapshots_expired': 0, 'tables': 6000} 
+Run 5 divided the same machines into ten clusters of three nodes, five for each build, with a tenth of the load and two bursts each.
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| r5.0 new | 60 | 0.84 | 1.87 | 1.4 | 0.82, 1.6 | 0.30, 0.6 | 0.47, 0.9 |
-| r5.0 new | 90 | 0.81 | 1.14 | 1.6 | 0.31, 0.6 | 0.99, 1.4 | 0.08, 0.1 |
-| r5.1 old | 60 | 0.97 | 1.45 | 1.6 | 0.57, 1.3 | 0.03, 0.0 | 0.81, 1.2 |
-| r5.1 old | 90 | 0.99 | 1.37 | 1.5 | 0.78, 1.6 | 0.24, 0.4 | 0.40, 0.6 |
-| r5.2 new | 60 | 0.73 | 1.01 | 1.0 | 0.33, 0.9 | 0.01, 0.0 | 1.26, 2.0 |
-| r5.2 new | 90 | 0.63 | 1.02 | 1.1 | 0.09, 0.1 | 0.06, 0.1 | 0.98, 2.0 |
-| r5.3 old | 60 | 0.85 | 1.63 | 1.5 | 0.44, 1.2 | 0.76, 1.4 | 0.23, 0.4 |
-| r5.3 old | 90 | 0.79 | 1.32 | 1.7 | 0.07, 0.2 | 0.73, 1.0 | 0.10, 0.1 |
-| r5.4 new | 60 | 0.65 | 1.17 | 1.3 | 0.22, 0.6 | 0.13, 0.2 | 0.54, 1.0 |
-| r5.4 new | 90 | 0.63 | 0.95 | 1.0 | 0.22, 0.4 | 0.63, 1.2 | 0.14, 0.2 |
-| r5.5 old | 60 | 0.87 | 1.27 | 1.1 | 0.14, 0.4 | 0.01, 0.0 | 0.36, 0.7 |
-| r5.5 old | 90 | 0.94 | 1.31 | 1.9 | 0.32, 0.4 | 0.47, 0.9 | 0.39, 0.4 |
-| r5.6 new | 60 | 0.84 | 1.21 | 1.0 | 0.47, 0.7 | 0.02, 0.0 | 0.53, 0.9 |
-| r5.6 new | 90 | 0.76 | 1.19 | 1.6 | 0.28, 0.5 | 0.03, 0.0 | 0.30, 0.5 |
-| r5.7 old | 60 | 1.07 | 1.37 | 1.5 | 0.71, 0.8 | 0.41, 0.7 | 0.10, 0.1 |
-| r5.7 old | 90 | 0.96 | 2.11 | 1.5 | 1.12, 2.4 | 0.70, 1.2 | 1.41, 1.8 |
-| r5.8 new | 60 | 0.72 | 0.93 | 1.1 | 0.13, 0.3 | 0.01, 0.0 | 1.57, 2.5 |
-| r5.8 new | 90 | 0.81 | 1.34 | 1.5 | 0.39, 0.8 | 0.05, 0.1 | 0.29, 0.3 |
-| r5.9 old | 60 | 0.86 | 1.24 | 1.4 | 0.32, 0.7 | 0.41, 0.7 | 0.04, 0.0 |
-| r5.9 old | 90 | 0.91 | 1.60 | 1.5 | 0.16, 0.2 | 0.14, 0.2 | 0.12, 0.1 |
+| build | p50 | p99 | hot table | withheld from a cluster's mean node |
+| --- | --- | --- | --- | --- |
+| new | 0.63 to 0.84 | 0.93, 0.95, 1.01, 1.02, 1.14, 1.17, 1.19, 1.21, 1.34, 1.87 | 1.0 to 1.6 | 0.1 to 0.8 |
+| old | 0.79 to 1.07 | 1.24, 1.27, 1.31, 1.32, 1.37, 1.37, 1.45, 1.60, 1.63, 2.11 | 1.1 to 1.9 | 0.1 to 1.1 |
+| new, in a trial of the rig on other machines | 0.67, 0.75 | 1.00, 1.20 | 1.1, 1.4 | 0.3, 0.6 |
 
-- r5.0 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 223.2, 'p99': 434.7, 'max': 740.9}; withheld 0.52, 1.0 | 0.43, 0.7 | 0.55, 1.0; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.1 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 188.3, 'p99': 658.4, 'max': 1455.1}; withheld 0.84, 2.2 | 0.24, 0.3 | 0.54, 0.6; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.2 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 216.8, 'p99': 396.0, 'max': 846.8}; withheld 0.26, 0.7 | 0.04, 0.0 | 0.99, 1.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.3 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 167.6, 'p99': 392.7, 'max': 952.3}; withheld 0.16, 0.2 | 0.62, 0.6 | 0.60, 1.0; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.4 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 215.4, 'p99': 406.5, 'max': 652.3}; withheld 0.14, 0.2 | 0.23, 0.3 | 0.59, 0.9; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.5 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 164.6, 'p99': 385.8, 'max': 883.2}; withheld 0.41, 0.6 | 0.22, 0.4 | 0.31, 0.4; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.6 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 216.2, 'p99': 388.1, 'max': 649.7}; withheld 0.31, 0.4 | 0.10, 0.2 | 0.52, 0.8; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.7 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 179.6, 'p99': 497.9, 'max': 1191.9}; withheld 0.91, 1.3 | 0.47, 0.8 | 0.53, 0.7; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.8 new: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 219.4, 'p99': 447.2, 'max': 1044.5}; withheld 0.15, 0.3 | 0.06, 0.1 | 0.66, 1.1; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
-- r5.9 old: 38800086 of 38800086 rows; appends {'count': 2040238, 'p50': 165.1, 'p99': 409.9, 'max': 1054.7}; withheld 0.21, 0.4 | 0.39, 0.6 | 0.20, 0.3; 2 of 2 checks passed; {'snapshots': 12, 'snapshots_expired': 0, 'tables': 60} hot checked
+## Other trouble, on the new build
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| r6.0 new | 165 | 1.60 | 15.70 | 12.4 | 0.46, 1.8 | 0.70, 2.6 | 0.69, 2.8 |
+Early in runs 6 and 7, hosts withheld 0.5 to 0.6 cores from the mean node, 0.6 to 0.7 from stores and 0.7 to 0.8 from the load, and up to 2.9 from one machine.
 
-- r6.0 new: 720000374 of 720000374 rows; appends {'count': 45344682, 'p50': 249.0, 'p99': 3455.0, 'max': 16457.7}; withheld 0.56, 1.9 | 0.62, 2.2 | 0.68, 1.3; 20 of 20 checks passed; {'snapshots': 416, 'snapshots_expired': 0, 'tables': 6000} 
+- **A rolling restart.** Run 6 stopped a node every 8 s, twelve in all. Each took 8 to 16 s to stop and 9 to 24 s to be ready, so two or three were away at once. No call failed.
+  The append p99 of the median second rose from 0.47 to 3.1 s, and that of the worst was 12.9 s.
+- **A slow node and a narrow store** followed, 20 s before a burst, and 9 s before the last restart ended. The node was stopped for 80 ms in every 100, and the store had 86 of the 430 Mbit/s that it used.
+  The p50 was 1.6 s and the p99 15.7 s, or 15.5 s for tables whose metadata lay elsewhere. The hot table took 12.4 s. The link was restored 14 s into the burst, so **these tails are lower bounds.**
+  The slow node lost its shards after 19 s. Three other nodes, which logged timeouts to that store, had 87% of the waits over 4 s among tables elsewhere. I think that their packs lay there.
+- **Twice the load.** Run 7 offered 8 million rows a second for a minute, without bursts. The median append never passed 0.38 s. The p99 was 1.8 s in the median second, and 14.8 s in the worst.
+  The surge's last row was stored within 10 s of its end. One node was set aside before it and one during it, with no cascade. The report counts rows by when they fell due, so I have no figure for the rate kept.
 
-| run | burst at | p50 | p99 | hot table | cores withheld from nodes: mean, most | stores | load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
+Every run had all its rows acknowledged. Those at 30 nodes read back 6,000 tables each, or 5,700 in run 3, with their receipts, and found nothing lost, doubled or wrong.
+**The hot table was checked only on three nodes.** Run 3 tried, and my limit of 75 s cut the reading off.
 
-- r7.0 new: 800000197 of 800000197 rows; appends {'count': 33326048, 'p50': 262.0, 'p99': 2760.7, 'max': 29622.3}; withheld 0.48, 2.0 | 0.69, 1.7 | 0.83, 2.9; 20 of 20 checks passed; {'snapshots': 0, 'snapshots_expired': 0, 'tables': 6000} 
+## What makes the tail
+
+None of this was mended or tested apart.
+
+1. **One or two nodes.** With no fault, two nodes had 70 to 100% of the slowest 400 checkpoints. Often their hosts withheld 1 to 2.4 cores, but some had lost none.
+   Run 1's 8.7 s was not the frozen node's. Another had lost half its cores 7 s before the burst, for 15 s, and was not set aside.
+2. **Capacity follows starvation that is over by the time shards have moved.** It changed every 4 s somewhere in the cluster, and a shard moved every 2 to 3 s.
+   Fewer nodes were set aside than in run 4, but as many shards moved, and the longest append was longer.
+3. **Some moves stop a shard for seconds.** The new build's median replay took 0.4 s, but 36 of 512 took 3 to 16 s, against 4 of 174 for the old one. About half of the 36 were on nodes
+   that had lost under half a core. One shard is nearly 1% of the load, so one or two such moves set a p99. Run 6 had 15 of them, and its count includes the short replays of warming up.
+4. **The placer moves inherited shards again during the burst.** In run 3's kill, one starved heir took 9.5 s over its replay. Two other shards were served within 2.5 s, were passed on
+   1 to 2 s later, and stopped for 4.4 and 6.4 s more.
+
+So the next things to try are a move whose taker has caught up before the giver stops, and no levelling while checkpoints wait. Fewer nodes were not tried, since thirty miss the targets.
