@@ -10,3 +10,12 @@ That line of the narration also covers the load's rehearsal on a throwaway node,
 If that node, or either blob service, stopped, the clients waited for it without end and nothing was said.
 
 The bench now ends such a run at once, and prints the end of the stopped process's log. That does not explain the hang, but the next one will tell the two cases apart.
+Another 40 set-ups, at a sixth of the size, did not hang either.
+
+## A hang at the end, which is explained
+
+One run wrote its report and then stood for 165 s, until its nodes were stopped from outside. The bench was waiting on `Process.onExit()` for a load process that had ended 6 s before.
+Asked so late, the JDK has forgotten the child, and waits until nothing has its number. The machine had 32,768 numbers, and threads use them too.
+A ten-line program showed it: it ended a child, started threads until one had the same number, and asked. A future that was asked for at the start was done, and the late one was not.
+The bench and the local cluster now ask at the start. No test holds this, since going through every number takes minutes on most machines.
+I did not see that run's stack, and this cannot be the hang in the set-up, where only living processes are waited for.

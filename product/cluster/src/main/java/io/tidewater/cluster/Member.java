@@ -31,6 +31,9 @@ public final class Member {
     private List<Integer> cpus = List.of();
     private @Nullable Process process;
 
+    /** Asked for at the start. Once a process has gone, {@link Process#onExit} waits for whatever has its number by then. */
+    private CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
+
     /** The settings follow {@code command} as {@code key=value} arguments. */
     Member(String name, int port, Path clusterDir, List<String> command, Map<String, String> environment) {
         this.name = name;
@@ -99,6 +102,7 @@ public final class Member {
         builder.environment().putAll(environment);
         try {
             process = Tether.start(builder);
+            exit = process.onExit();
             Files.writeString(pidFile(), process.pid() + "\n");
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start " + name + ": " + e.getMessage(), e);
@@ -138,7 +142,7 @@ public final class Member {
             CompletableFuture.delayedExecutor(grace.toMillis(), TimeUnit.MILLISECONDS)
                     .execute(running::destroyForcibly);
         }
-        return running.onExit().thenAccept(_ -> {});
+        return exit.thenAccept(_ -> {});
     }
 
     /** SIGSTOP. */

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,8 @@ public final class Fleet implements AutoCloseable {
     private final List<Member> members = new CopyOnWriteArrayList<>();
     private long mostHeapBytes = MOST_HEAP_BYTES;
 
-    private record Member(Process process, Desk desk, ReceiptFile receipts, Path log) {}
+    /** @param exit asked for at the start, since by the end a thread of a node may have the process's number */
+    private record Member(Process process, CompletableFuture<?> exit, Desk desk, ReceiptFile receipts, Path log) {}
 
     /** Enough for each client to hold two connections to every node that it uses, as it does during a fault. */
     static int processesFor(Plan plan, Part machine) {
@@ -109,7 +111,8 @@ public final class Fleet implements AutoCloseable {
                     .compute(
                             LoadProcess.REHEARSAL_TOKEN_VARIABLE,
                             (_, _) -> rehearsal == null ? null : rehearsal.token());
-            members.add(new Member(Tether.start(builder), desk, desk.receipts(), log));
+            Process process = Tether.start(builder);
+            members.add(new Member(process, process.onExit(), desk, desk.receipts(), log));
         }
     }
 
@@ -196,6 +199,7 @@ public final class Fleet implements AutoCloseable {
 
     @Override
     public void close() {
-        members.forEach(member -> member.process.destroyForcibly().onExit().join());
+        members.forEach(member -> member.process.destroyForcibly());
+        members.forEach(member -> member.exit.join());
     }
 }
