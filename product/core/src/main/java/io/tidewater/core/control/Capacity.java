@@ -13,12 +13,15 @@ public final class Capacity {
     private static final Logger LOG = LoggerFactory.getLogger(Capacity.class);
 
     /** It forgets by work and not by time, so a node that has been emptied does not soon pass for a sound one. */
-    private static final double MEMORY_NANOS_OF_WORK = 5e9;
+    private static final double MEMORY_NANOS_OF_WORK = 8e9;
 
-    /** The figure moves in steps, and only once it is nearly a step out, since each change moves shards. */
-    private static final double STEP = 0.25;
+    /**
+     * The figure halves or doubles, and only once it is out by this factor, since each change moves shards. A busy host withholds
+     * up to a third from every guest, by fits.
+     */
+    private static final double MOST_ERROR = 1.6;
 
-    private static final double MOST_ERROR = 0.2;
+    private static final double LEAST_SHARE = 0.25;
 
     private final long rating;
     private volatile Supplier<ProcessorTime> gauge = () -> ProcessorTime.NONE;
@@ -49,9 +52,9 @@ public final class Capacity {
         }
         double wanted = (double) worked + withheld;
         measuredShare += (worked / wanted - measuredShare) * (1 - StrictMath.exp(-wanted / MEMORY_NANOS_OF_WORK));
-        double nearest = STEP * Math.max(1, Math.round(measuredShare / STEP));
-        if (Math.abs(measuredShare - share) > MOST_ERROR && nearest != share) {
-            share = nearest;
+        boolean rises = measuredShare > share * MOST_ERROR;
+        if (rises || (measuredShare < share / MOST_ERROR && share > LEAST_SHARE)) {
+            share = rises ? share * 2 : share / 2;
             LOG.info(
                     "this machine gets about {}% of its cores from its host, and asks for shards to match",
                     Math.round(100 * share));

@@ -35,6 +35,15 @@ class CapacityTest {
     }
 
     @Test
+    void aHostThatWithholdsAThirdByFitsDoesNotChangeIt() {
+        for (int fit = 0; fit < 10; fit++) {
+            pass(20, 400, 200);
+            assertThat(capacity.load()).isEqualTo(RATING);
+            pass(20, 400, 0);
+        }
+    }
+
+    @Test
     void aStarvedNodeDoesNotPassForASoundOneByRestingForAMinute() {
         pass(30, 250, 250);
         pass(60, 20, 0);
