@@ -39,7 +39,6 @@ final class Mover {
 
     private List<String> formerShards = List.of();
     private long unhurriedNanos;
-    private long settledNanos;
     private int leftToHandOver = Integer.MAX_VALUE;
     private long progressedNanos;
 
@@ -51,7 +50,6 @@ final class Mover {
         this.directory = directory;
         this.claims = claims;
         this.unhurriedNanos = loop.nanoTime();
-        this.settledNanos = loop.nanoTime();
     }
 
     /**
@@ -99,10 +97,6 @@ final class Mover {
                     : rank >= 0 && orphan.overdue().compareTo(timing.stepIn(rank)) > 0;
             if (formerShards.contains(shard) || (myTurn && (!storeIsSlow || survey.holderOf(shard) == null))) {
                 claims.take(orphan.shard());
-                ClusterMap.Assignment place = survey.placeOf(shard);
-                if (place != null && self.address().equals(place.standby())) {
-                    settledNanos = loop.nanoTime() + timing.discovery().toNanos() / 2;
-                }
             }
         }
         formerShards = List.of();
@@ -121,8 +115,6 @@ final class Mover {
         // ever.
         boolean inBurst = self.pool().triggered() > 0
                 && loop.nanoTime() - unhurriedNanos < timing.discovery().toNanos();
-        // An heir has calls to catch up with that have not reached its queue yet, and nobody has read its new logs.
-        inBurst |= loop.nanoTime() - settledNanos < 0;
         boolean waiting = false;
         for (Shard shard : claims.served()) {
             Optional<NodeStatus> to = survey.destinationOf(new Survey.Holder(self, shard.status()));
