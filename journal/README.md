@@ -68,6 +68,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Membership and placement
 
+- [A node's capacity halves or doubles](decisions/control/a-capacity-that-flapped.md)
 - [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md)
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
 - [Others' word for a death, a measured capacity, and a stricter test of room](decisions/control/frozen-starved-and-full-nodes.md)
