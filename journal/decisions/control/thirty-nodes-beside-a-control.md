@@ -65,7 +65,7 @@ Run 5 divided the same machines into ten clusters of three nodes, five for each 
 
 Early in runs 6 and 7, hosts withheld 0.5 to 0.6 cores from the mean node, 0.6 to 0.7 from stores and 0.7 to 0.8 from the load, and up to 2.9 from one machine.
 
-- **A rolling restart.** Run 6 stopped a node every 8 s, twelve in all. Each took 8 to 16 s to stop and 9 to 24 s to be ready, so two or three were away at once. No call failed.
+- **A rolling restart.** Run 6 stopped a node every 8 s, twelve in all. Each took 8 to 16 s to stop and 9 to 24 s to be ready, so up to five were stopping or starting at once. No call failed.
   The append p99 of the median second rose from 0.47 to 3.1 s, and that of the worst was 12.9 s.
 - **A slow node and a narrow store** followed, 20 s before a burst, and 9 s before the last restart ended. The node was stopped for 80 ms in every 100, and the store had 86 of the 430 Mbit/s that it used.
   The p50 was 1.6 s and the p99 15.7 s, or 15.5 s for tables whose metadata lay elsewhere. The hot table took 12.4 s. The link was restored 14 s into the burst, so **these tails are lower bounds.**
