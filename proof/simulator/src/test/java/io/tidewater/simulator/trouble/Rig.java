@@ -60,16 +60,20 @@ final class Rig {
         this(Collections.nCopies(nodes, 0.5), seed);
     }
 
+    Rig(List<Double> speeds, long seed) {
+        this(speeds, BUCKETS, seed);
+    }
+
     /**
      * A node has a hundredth of the default budgets, so that they fill in as many seconds as a real node's.
      *
      * @param speeds how much of a core each node has
      */
-    Rig(List<Double> speeds, long seed) {
+    Rig(List<Double> speeds, int buckets, long seed) {
         int nodes = speeds.size();
         world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
         figures = new Figures(world);
-        var store = new SimulatedStore(world, BUCKETS);
+        var store = new SimulatedStore(world, buckets);
         store.setWeather(new SimulatedStore.Weather(100, 0, List.of(), 1000));
         store.observe(new SimulatedStore.Observer() {
             @Override
