@@ -72,7 +72,7 @@ final class Outliers {
         usualUse = middle(working.stream().map(Outliers::useOf), 0.0);
         usualShare = middle(working.stream().map(Outliers::shareOf), 0.0);
         usualWrites = working.stream()
-                .flatMap(Outliers::writesToCompareWith)
+                .flatMap(Outliers::writesOf)
                 .collect(Collectors.groupingBy(
                         NodeReport.BucketWait::bucket,
                         Collectors.collectingAndThen(
@@ -244,22 +244,6 @@ final class Outliers {
 
     private static Stream<NodeReport.BucketWait> writesOf(NodeStatus node) {
         return Stream.ofNullable(node.report()).flatMap(report -> report.buckets().stream());
-    }
-
-    /**
-     * Where a node has no log it has only a probe, which is empty, and passes a bucket that is short of bandwidth. So there its
-     * slowest log speaks for it too. Among many buckets, a slow store would otherwise be blamed on the nodes that it strikes most.
-     */
-    private static Stream<NodeReport.BucketWait> writesToCompareWith(NodeStatus node) {
-        long slowestLog = writesOf(node)
-                .filter(wait -> wait.logs() > 0)
-                .mapToLong(NodeReport.BucketWait::highMillis)
-                .max()
-                .orElse(0);
-        return writesOf(node)
-                .map(wait -> wait.logs() > 0 || wait.highMillis() >= slowestLog
-                        ? wait
-                        : new NodeReport.BucketWait(wait.bucket(), 0, wait.lowMillis(), slowestLog));
     }
 
     private static Stream<Long> uploadOf(NodeStatus node) {

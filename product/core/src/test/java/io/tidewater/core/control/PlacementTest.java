@@ -347,24 +347,6 @@ class PlacementTest {
         assertThat(destinations()).hasSize(4);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 3", "9, 0"})
-    void promptProbesCountForNothingWhileMostNodesHaveASlowLog(int withASlowLog, int emptied) {
-        growTo(12);
-        for (int node = 0; node < 3; node++) {
-            writes.put("n" + node, List.of(new BucketWait(node, 4, 2_000, 2_400)));
-        }
-        for (int node = 3; node < 12; node++) {
-            long wait = node < 3 + withASlowLog ? 2_000 : 30;
-            var waits = new ArrayList<>(List.of(new BucketWait(node, 1, wait, wait), new BucketWait(12, 3, 10, 30)));
-            IntStream.range(0, 3).forEach(probed -> waits.add(new BucketWait(probed, 0, 30, 30)));
-            writes.put("n" + node, waits);
-        }
-        write();
-
-        assertThat(map.aside()).hasSize(emptied);
-    }
-
     @Test
     void movesUnderWayAreCappedAcrossTheCluster() {
         growTo(100);
