@@ -135,12 +135,9 @@ final class Pipeline {
         if (underWay.isEmpty() || unsentBytes >= MOST_JOINED_BYTES || !unsent.element().joinable) {
             return false;
         }
-        long age = ageOf(underWay.element());
-        // A node that has just fallen behind must first work off all that was sent before any stream learned how far.
-        boolean fallingBehind = age > Math.max(LATE_NANOS, 2 * lastTookNanos);
-        return fallingBehind
-                || lastTookNanos > FAR_BEHIND_NANOS
-                || (underWay.size() >= UNDER_WAY_WHILE_BEHIND && Math.max(lastTookNanos, age) > LATE_NANOS);
+        return lastTookNanos > FAR_BEHIND_NANOS
+                || (underWay.size() >= UNDER_WAY_WHILE_BEHIND
+                        && Math.max(lastTookNanos, ageOf(underWay.element())) > LATE_NANOS);
     }
 
     private long ageOf(Slot slot) {

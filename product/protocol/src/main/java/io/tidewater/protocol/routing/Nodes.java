@@ -330,7 +330,7 @@ final class Nodes {
     /** Most dials are kept for a sudden silence. After lateness, a silence is probably only more of it. */
     private boolean mayDial() {
         boolean urgent = established.isEmpty() || (connected.isEmpty() && !lateness);
-        return dials == null || !hasAnyOpen() || (established.isEmpty() && dials.hasAny());
+        return dials == null || !hasAnyOpen() || (urgent ? dials.hasAny() : dials.isFull());
     }
 
     private void addNamesOf(String door, Set<String> candidates) {
