@@ -182,16 +182,12 @@ final class Outliers {
     boolean keepsUp(NodeStatus node) {
         return !node.lagging()
                 && !standsOut(answersOf(node).low(), harmlessAnswer(), 0)
-                && !inMostLogs(node, wait -> standsOut(wait.lowMillis(), harmlessWrite(), 0));
+                && !inMostLogs(node, wait -> standsOut(wait.lowMillis(), timing.harmlessWrite(), 0));
     }
 
     /** Of two nodes, the other would carry double, on its own word. */
     private Duration harmlessAnswer() {
         return able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
-    }
-
-    private Duration harmlessWrite() {
-        return timing.suspicion().dividedBy(2);
     }
 
     boolean areMost(Predicate<NodeStatus> test) {
@@ -223,7 +219,7 @@ final class Outliers {
 
     /** It is compared with others' waits for the same bucket, since a slow bucket is no reason to move a shard. */
     private boolean standsOut(NodeReport.BucketWait wait) {
-        return standsOut(wait.lowMillis(), harmlessWrite(), usualWrites.getOrDefault(wait.bucket(), 0L));
+        return standsOut(wait.lowMillis(), timing.harmlessWrite(), usualWrites.getOrDefault(wait.bucket(), 0L));
     }
 
     private static boolean standsOut(long millis, Duration harmless, long usualMillis) {

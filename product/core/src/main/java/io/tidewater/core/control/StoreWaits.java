@@ -29,6 +29,11 @@ public final class StoreWaits {
     /** Enough to show a link of under 20 MB a second, which small probes would pass. */
     private static final int UPLOAD_BYTES = 8 << 20;
 
+    /** Probes add to the load of a store that is slow already, so each is bounded, and so is a round of them. */
+    private static final int MOST_PROBE_BYTES = 1 << 20;
+
+    private static final int MOST_ROUND_BYTES = 4 << 20;
+
     /** A request that is repeated, one at a time, while its wait is wanted. */
     private final class Probe {
         private long sentNanos;
@@ -74,8 +79,9 @@ public final class StoreWaits {
      * Takes one sample.
      *
      * @param logs for each bucket, how long the present write of each of this node's logs there has taken
+     * @param writeBytes the size of its middle log's latest write
      */
-    public void tick(Map<Integer, List<Duration>> logs, List<NodeStatus> neighbours) {
+    public void tick(Map<Integer, List<Duration>> logs, long writeBytes, List<NodeStatus> neighbours) {
         List<Duration> silences = store.silences();
         var doubted = new TreeSet<Integer>();
         if (Collections.max(silences).compareTo(timing.failureTimeout()) >= 0) {
@@ -91,15 +97,25 @@ public final class StoreWaits {
         if (doubts()) {
             doubted.addAll(logs.keySet());
         }
+        var lateForOthers = new TreeSet<Integer>();
         neighbours.stream()
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .filter(NodeReport::doubtsStore)
                 .flatMap(report -> report.buckets().stream())
                 .filter(wait -> wait.highMillis() > timing.tick().toMillis() && wait.bucket() < silences.size())
-                .forEach(wait -> doubted.add(wait.bucket()));
+                .forEach(wait -> {
+                    doubted.add(wait.bucket());
+                    if (wait.logs() > 0
+                            && wait.highMillis() > timing.harmlessWrite().toMillis()) {
+                        lateForOthers.add(wait.bucket());
+                    }
+                });
+        lateForOthers.removeAll(logs.keySet());
+        int probeBytes = Math.min(
+                Math.clamp(writeBytes, 0, MOST_PROBE_BYTES), MOST_ROUND_BYTES / Math.max(1, lateForOthers.size()));
         probes.keySet().retainAll(doubted);
         doubted.forEach(bucket -> probes.computeIfAbsent(bucket, _ -> new Probe())
-                .repeat(timing.failureTimeout(), () -> store.probe(bucket)));
+                .repeat(timing.failureTimeout(), () -> probe(bucket, lateForOthers.contains(bucket) ? probeBytes : 0)));
 
         var measured = new TreeSet<>(doubted);
         measured.addAll(logs.keySet());
@@ -112,6 +128,16 @@ public final class StoreWaits {
         figures = measured.stream()
                 .map(bucket -> sample(bucket, logs.getOrDefault(bucket, List.of()), severalAreLate))
                 .toList();
+    }
+
+    /**
+     * An empty probe passes a bucket that is short of bandwidth. A neighbour with logs there would be blamed for that, and logs
+     * would move to it. See journal/bugs/control/empty-probes-blamed-sound-nodes.md.
+     */
+    private CompletableFuture<?> probe(int bucket, int bytes) {
+        return bytes == 0
+                ? store.probe(bucket)
+                : trials.run(new Call.TryRequest(Striping.PROBES + bucket, bytes, true));
     }
 
     /** @param severalAreLate then it is not one shard's trouble, and a log that has nothing to write is no sign of health */

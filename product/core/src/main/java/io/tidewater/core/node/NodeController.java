@@ -307,10 +307,13 @@ final class NodeController implements Claims.Listener {
             gaugeDueNanos = loop.nanoTime() + timing.failureTimeout().toNanos();
             capacity.measure();
         }
+        long[] writeBytes =
+                claims.served().stream().mapToLong(Shard::writeBytes).sorted().toArray();
         storeWaits.tick(
                 claims.served().stream()
                         .collect(Collectors.groupingBy(
                                 Shard::bucket, Collectors.mapping(Shard::waitingForStore, Collectors.toList()))),
+                writeBytes.length == 0 ? 0 : writeBytes[writeBytes.length / 2],
                 membership.neighbours());
         storeWaits.measureUploads(
                 isAside() || (isPlacer() && !placer.map().aside().isEmpty()));

@@ -39,6 +39,11 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.dividedBy(3);
     }
 
+    /** A log write that takes no longer than this is never held against its node. */
+    public Duration harmlessWrite() {
+        return suspicion().dividedBy(2);
+    }
+
     /** While a watcher may be relying on it. */
     public Duration quickHeartbeat() {
         return failureTimeout.dividedBy(6);

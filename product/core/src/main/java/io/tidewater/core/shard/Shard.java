@@ -338,6 +338,11 @@ public final class Shard {
         return log().waitingForStore();
     }
 
+    /** The size of its log's latest write. */
+    public long writeBytes() {
+        return log().writeBytes();
+    }
+
     /** The keys of the packs that hold its unmerged rows. */
     public List<String> packsInUse() {
         return manifest().packs().stream().map(Snapshot.Pack::key).toList();

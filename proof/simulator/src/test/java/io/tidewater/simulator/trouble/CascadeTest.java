@@ -3,6 +3,7 @@ package io.tidewater.simulator.trouble;
 import static io.tidewater.simulator.trouble.Figures.Tables.OTHERS;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,21 @@ class CascadeTest {
         assertSoftly(limits -> {
             limits.assertThat(rig.timesSetAside()).as("nodes set aside").isLessThan(NODES / 3);
             limits.assertThat(figures.events().takeovers()).as("takeovers").isLessThan(40);
+            limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.95);
+        });
+    }
+
+    @Test
+    void bucketsThatAreShortOfBandwidthAreNotBlamedOnTheNodesWithLogsThere() {
+        int buckets = 24;
+        var rig = new Rig(Collections.nCopies(6, 0.5), buckets, Rig.SEED);
+        long halfALog = (long) Load.STREAMS_PER_NODE * Load.BATCH_BYTES / 8;
+
+        Figures figures = rig.run(() -> IntStream.range(buckets / 2, buckets)
+                .forEach(bucket -> rig.cluster.store().linkOf(bucket).narrowTo(halfALog)));
+
+        assertSoftly(limits -> {
+            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
             limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.95);
         });
     }
