@@ -303,6 +303,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](bugs/control/blind-node-holds-every-shard.md)
 - [Commands overlooked the heartbeats in other buckets](bugs/control/commands-overlook-spare-heartbeats.md)
+- [Empty probes passed slow buckets, so the placer blamed sound nodes](bugs/control/empty-probes-blamed-sound-nodes.md)
 - [K16 and N57: one survivor took every shard, and a full node was given a dead node's](bugs/control/k16-one-survivor-takes-every-shard.md)
 - [K19, and parts of K18 and K21: a node that the store served worse than its peers kept its shards](bugs/control/k19-a-node-that-the-store-serves-worse.md)
 - [K21: at three quarters of capacity, shards went on splitting and moving](bugs/control/k21-placement-does-not-rest.md)

@@ -50,4 +50,4 @@ Figures are for seeds 1 and 2, or 1 alone. "None" is simpler, but among hundreds
 
 **Not reproduced:** on real nodes, most of the six verdicts were for log writes of over 1.2 s, which still need no room. I narrowed twelve nodes' links to the store by six different amounts and doubled the load.
 At most one was set aside, presumably since most nodes were then behind together. Dropping that exception would leave a broken link unrelieved in a busy cluster, so it stays until a run shows the cause.
-My guess is a slow store: the neighbours' probes are empty, and would pass where large writes do not.
+My guess is a slow store: the neighbours' probes are empty, and would pass where large writes do not. That was [reproduced and mended later](../../bugs/control/empty-probes-blamed-sound-nodes.md).

@@ -42,3 +42,37 @@ Other tables' appends wait about 2 s at the p99 in the simulator, and their burs
 
 Three of about a dozen runs set a node aside, 20 s or more into the flood, when the flood had become its usual load. One then needed 41 s to recover, and not 22. A node now reports
 that writers wait there for memory, and its late answers then count for nothing. None of three seeds moved a shard afterwards.
+
+## Real nodes again: the roofline, and what jobs add
+
+Six real nodes, after the one beat and the spare connection, still serve 18 and 19%. These are single runs on a crowded machine, and each read a tenth of the tables back without fault.
+
+**The roofline.** A calm node uses 450 ms of CPU a second, and a crawling one gets 120. At the calm price that buys 27%. Joined backlogs are cheaper: the best four seconds of a recovery
+stored 416,000 rows a second on three cores, or 108 ms for a node's usual second of rows, with merges put off. So 60% needs 65 of the 120 ms for joined rows alone. A stream joins only after an answer, and the median append waited 22 s.
+
+**The simulator was not too kind: its crawl is milder.** Its nodes are 52% busy when calm and get 20%. Nodes that are 86% busy and get 24% serve 24%, and are back in 55 s. `KnownStarvationTest` is that run.
+
+| ms a second, for each node | calm | crawl's first half | second half | what a profile of the crawl adds, in shares of all samples |
+| --- | --- | --- | --- | --- |
+| socket thread | 132 | 34 | 34 | reading and checking frames is only 6 to 8% |
+| protocol thread | 83 | 21 | 21 | the tick's look round is 7 to 9%, and appends 1% |
+| the store's two threads | 86 | 16 | 19 | parsing XML is 2 to 4% |
+| worker | 43 | 10 | 13 | packs 5%, and helping with handshakes 3% |
+| handshakes | 2 | 8 | 11 | about half is signing |
+| background, cache and scan pools, 96 threads | 41 | 13 | 16 | stopping for the fault's signals is 4 to 7%, over all threads |
+| compiler | 15 | 4 | 5 | |
+| collector | 13 | 5 | 9 | |
+
+The largest waste that I could remove comes from the jobs. Each finds its relay silent, asks its spare for the routes, and dials further nodes. A node's open files went from 580 to about 900.
+
+| option | served | back in, s |
+| --- | --- | --- |
+| none | 18%, 19% | 19, 20 |
+| no second small append behind one that is suddenly late | 23%, and 14% when the nodes got a tenth less CPU | 17, 31 |
+| a job tries no other node, not even its spare, while it has a connection | 35% | 9 |
+| both | 32% | 9 |
+
+Both are in "Try fewer dials and small appends while every node is late", and **neither was kept.** The first, my first guess, shows no clear gain. The second only bounds the gain: by the code, a frozen
+node's jobs would wait about 6 s for their connection to be given up, and would never leave a relay that is merely slow. I did not measure that, nor part the spare's cost from the dials'.
+
+A job cannot tell one late node from six. The placer can, so next I would have a job dial past a slow relay only once the routes show that relay emptied. Even the bound is far from 60%.
