@@ -29,3 +29,5 @@ The loser is in "Try letting a node's slowest log speak where it has only a prob
 I had not expected shorter waits. Presumably the empty probes also made slow buckets look quick to logs that were seeking a better one. I did not trace that.
 
 **The real run was not repeated,** so this is a cause of such a cascade, and only probably the cause of that one. Neighbours whose own writes are much smaller still understate a bucket's trouble.
+
+One real `link-lossy` with the fix, at 0.4 of the load, emptied the right node about 5 s in and served its tables. It reported no time of recovery. Its cores were shared with a test suite, and appends' p99 was 2.2 s even before the fault.
