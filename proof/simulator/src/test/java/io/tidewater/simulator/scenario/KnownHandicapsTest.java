@@ -59,6 +59,24 @@ class KnownHandicapsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A node whose calls queue does not wait", withExceptions = MultipleFailuresError.class)
+    void aBusyNodeServesAShardUntilItsSuccessorHasReadTheLog() {
+        var story = new Story(Settings.builder().shards(12).shardsPerNode(0), 32);
+        List<Client.Writer> writers =
+                IntStream.range(0, 96).mapToObj(i -> story.open("job-" + i)).toList();
+        story.pass(15);
+        story.cluster.machines().forEach(machine -> machine.lagBy(Duration.ofMillis(600)));
+        story.pass(10);
+        writers.stream().map(writer -> writer.append(1)).toList().forEach(story::await);
+        story.untilHit(story.hold(sentBy(story.cluster.addMachine()).and(Story.reading("/log/"))));
+
+        var written = writers.stream().map(writer -> writer.append(1)).toList();
+        story.pass(3);
+
+        assertSoftly(fault -> fault.assertThat(written).allMatch(CompletableFuture::isDone));
+    }
+
+    @Test
     @ExpectedToFail(value = "The two are the larger side", withExceptions = MultipleFailuresError.class)
     void aSoundNodeThatIsCutFromTwoWithStoreTroubleKeepsItsShards() {
         var story = new Story(Story.hasty().shards(6), 1);
