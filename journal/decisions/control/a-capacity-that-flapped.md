@@ -29,6 +29,7 @@ Quarters with the wider threshold do a little better here, but a node that rises
 ## An heir that hands its shards on
 
 In the worst burst there, three nodes were killed, and two heirs each handed an inherited shard on within 3 s. The next owners had not read those logs, and took 4.4 and 6.4 s.
-A node holds a move back while checkpoints are queued, and presumably none was at that instant.
+A node holds a move back while checkpoints are queued, and presumably none was at that instant. And one whose calls queue does not wait for its successor to read the log,
+which `KnownHandicapsTest` now holds as an expected failure. The same story passes when nothing queues.
 "Try having an heir hand nothing on for some seconds" showed no gain in the simulator. With two of twelve nodes killed, three seeds' bursts took 4.9, 4.7 and 4.6 s, against 5.2, 4.6 and 4.4.
 The simulator did not show the slow replays either, so this does not refute it. It stayed out for want of a run that shows a gain.
