@@ -203,6 +203,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
 - [Between bursts a node pays for waking: an account of three nodes, and five changes](decisions/speed/waking-less-often.md)
 - [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
+- [Where a kill in a burst costs time: the heirs' socket loops](decisions/speed/where-a-kill-costs-time.md)
 
 ### Testing
 

@@ -65,7 +65,7 @@ A third run of the earlier build hung while it created its tables. The spare has
 So I took a cause that I had seen at a quarter of the size for the whole cause. The spare stays for what it did when cores were shortest, and with a freeze. Trace a full run before building more.
 
 My first suspect is the dying process. With 1.7 GB, its sockets closed 0.2 to 0.3 s after the signal, and its peers knew 0.1 s after its clients. At full size it has 6 GB, and with spares twice the sockets to close.
-If that time grows in proportion, it is about a second in which a kill looks like a freeze.
+If that time grows in proportion, it is about a second in which a kill looks like a freeze. [That was refuted](../speed/where-a-kill-costs-time.md): the time goes in the heirs' socket loops.
 
 ## Waits that were looked at and left
 
