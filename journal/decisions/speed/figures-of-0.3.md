@@ -22,3 +22,31 @@ The release is 7fb5a260, and the new code 4c90aef0. Each used its own bench. All
 
 The burst's median is 19% shorter, and the ranges do not meet. Those of the cores and of the append p99 do.
 One new run passed the append limit of 350, as did two of the release's. **The median append is 50 ms slower.**
+
+## Single runs of 4c90aef0
+
+They ran in this order, and all passed. `full` had `--check 0/32 --set cache-size=8GiB`. *Withheld* is how long the VM's cores waited for the host's, over the run's length.
+
+| workload | seed | checkpoint p50, p99 | append p50, p99 | cores withheld | also |
+| --- | --- | --- | --- | --- | --- |
+| `full` | 27996 | 989; 1,311 | 195; 318 | 0.01 | hot table 1,266; 2.68 cores; $6.80 an hour steady and $7.04 with the burst; 6,600 MB; oldest row 592 s |
+| `whole-job` | 14911 | 1,268; 2,445 | 200; 423 | 0.05 | p99 until committed 2,966; the hot table's jobs 5,407 and 5,145 |
+| `burst-then-read` | 7732 | 995; 1,422 | 200; 357 | 0.8 with the next | p99 until read 1,647; the load's cores were full for 704 of 1,577 ms |
+| `many-tables` | 18721 | 2,964; 4,086 | 209; 800 | | an earlier build took 2,841 |
+| `quiet-burst` | 20179 | 1,155; 1,571 | 155; 270 | 0.7 with the next | an earlier build took 1,170, beside the peer's 9,700 to 10,200 |
+| [buffered Iceberg, as deployed](iceberg-peer.md#again-as-deployed) | | p99 13,180; 11,779; 10,516 | | | its best round is 6.7 times ours |
+| `cold-restart` | 19488 | 30,163; 36,569 | 1,710; 43,614 | 3.4 | a write gap of 53.6 s, of which the outage is 10 |
+
+In `cold-restart`, over 1% of each second's appends waited until the load had ended. These runs cannot tell the host's part in the last four rows from the code's.
+
+Then `scripts/trouble NAME --check 0/4` ran five at a time, on six cores each. The host withheld 4.2 cores, so that the append p99 was 1.5 to 2.4 s before any trouble, where 0.5 is usual.
+All that ended were correct. My own limit of 400 s cut `overload-thrice --longer 30` off before its checks. Waits are p99s in seconds.
+
+| scenario | served | appends before, during, after | bursts before, during, after |
+| --- | --- | --- | --- |
+| `overload-mild`, other tables | 93%; all stored 77% of capacity | 2.4; 10.9; 14.9 | 7.8; 26.0; 15.3 |
+| `overload-twice`, other tables | 95%; all stored 91% of capacity | 2.3; 9.5; 10.0 | 7.7; 15.1; 13.0 |
+| `rolling-restart` | 98% | 1.5; 2.2; 5.0 | 6.8; 9.4; 19.5 |
+| `bucket-narrow`, logs there | all | 1.6; 3.7; 1.0 | 7.1; 16.1; 10.6 |
+| `bucket-slow`, logs there | all | 2.0; 7.0; 0.6 | 8.3; 14.2; 7.9 |
+| `bucket-down`, logs there | none; 191 connections opened | 2.5; 33.6; 5.1 | 7.7; 20.3; 12.8 |
