@@ -273,6 +273,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Changing and publishing tables
 
+- [A delete that gave way to a burst kept the worker that the burst needed](bugs/table/a-delete-kept-the-worker-that-it-gave-way-for.md)
 - [A new retention left unmerged rows for up to six hours](bugs/table/a-new-retention-left-unmerged-rows.md)
 - [A removal that came while the log was stuck never ran](bugs/table/a-removal-behind-a-stuck-log.md)
 - [Deletes queued behind other tables' maintenance](bugs/table/deletes-queue-behind-maintenance.md)

@@ -19,11 +19,28 @@ These are on the code at "Let in a large append that small ones keep passing".
 
 | run | result |
 | --- | --- |
+| seeds 8800001 to 8804000, and 8900001 to 8901000 | none failed. **The aim was 20,000.** A seed costs over a core-second, and the other runs came first |
 | 73 mutations | all noticed |
 | history: every fault, with backups; 780 s | passed: 119,139 calls, 771 posts |
 | history: two placers, killed and frozen movers, backups; 262 s | passed: 28,028 calls, 14 logs moved, twice two placers |
 | history: four nodes, TLS, a flood and a broken table; 221 s | passed: 1,960,107 rows, 9 faults |
+| history: every fault, with waits judged in crowded seconds too; twice | **both failed,** on waits alone: [a delete kept a burst's worker](../../bugs/table/a-delete-kept-the-worker-that-it-gave-way-for.md). The runs above excused nearly every wait |
+| the 121 [scripts of earlier faults](old-reproductions-run-again.md) | 113 pass. The same six no longer fit, and the same two known faults show. No control was run |
 | posts and writers that start over, under 63 changes of columns and 9 kills and freezes | passed: 594 posts stored once, 610 repeats answered alike, 320 other rows and 94 false starts refused |
+
+## The soak
+
+61 minutes: 29,280,000 rows and 20 faults, with no row lost, doubled or wrong, and no false receipt. The longest gap in a table's writes was 13.4 s.
+
+| median by quarter | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| resident memory of the node that stays up, MB | 1,384 | 1,389 | 1,396 | 1,397 |
+| its live heap, MiB | 155 | 183 | 192 | 219 |
+| unmerged MB | 25 | 25 | 25 | 25 |
+| objects, thousands | 164 | 338 | 339 | 336 |
+
+Objects were level from minute 18, and threads throughout. **The live heap was not.** Byte arrays grew in size and not in number, as [the Parquet workspaces' once did](soak.md#the-last-megabyte-a-minute).
+No heap was dumped, so that cause is a guess.
 
 ## Changed tests
 
@@ -38,6 +55,7 @@ These are on the code at "Let in a large append that small ones keep passing".
 | `test_posted_rows.py` | The repeat that must succeed after `restore --table` lost its float | Narrower. A repeat with a widened float is refused there, as the manual allows, and the test holds that |
 | `StallTest` | Its load was eased for 12 minutes | The load is back, and the starving that it had shown is mended |
 | `LateCopiesAfterALossTest` | A lost table of one tablet may be made again | As strict about the promise: old positions, tickets and tokens must fail |
+| `test_misfit_nodes.py` | A start with a full temporary folder is no longer expected to fail. The node that must exit now has no writable folder at all | Stricter: the first must also have loaded its native library |
 
 ## The fixture
 

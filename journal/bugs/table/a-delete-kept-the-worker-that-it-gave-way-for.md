@@ -1,0 +1,22 @@
+# A delete that gave way to a burst kept the worker that the burst needed
+
+**Found by** an independent model-run test: `proof/history/check-local --every-fault --buckets 2 --most-wait 10`. It failed `WaitsEndWithTheFault` in both of two runs,
+with 29 and 6 of about 6,000 waits over the limit, and 14.3 s at most. No answer was wrong. CI adds `--busy-machine`, which excuses nearly every second, and so had hidden it.
+
+**A wrong guess.** The cores were crowded, and even a refusal took 0.2 s, so I blamed that. The second run, with the simulator's seeds put at the lowest priority, failed too.
+Some of the waits are indeed the check's own: it seals five tablets one by one, with pauses, and one wait of 10.4 s had no call of over 1.3 s.
+
+**How I knew.** Single requests also took 12 s, both checkpoints and staged parts, and ended together when the shard changed hands. The store's log showed no upload number drawn for their passes, while
+a table of the same shard with files in another bucket was merged. A delete on that node made no progress for just as long.
+
+**Cause.** A delete's round gives way while more checkpoints are queued than the node has workers, for up to 15 s. But it kept its worker meanwhile. The check gives each node one,
+so two queued passes made a burst that could not pass. By default a node has 21 or more, and it takes as many rounds at once. Fewer leave a burst fewer workers.
+
+**Fix.** "Let a delete that gives way to a burst lend it its worker" counts such a round like one that waits for decoding memory: against nobody.
+
+| option, neither built | why not |
+| --- | --- |
+| give way only while a checkpoint's pass is under way | Another bucket's passes would keep the round waiting, and its own bucket's behind it |
+| never give way | Simplest, and [no gain was measured](../../decisions/table/cuts-and-sifting.md). But a burst that fills the link has still not been run |
+
+**Test.** `RemovalQueueTest.aDeleteThatGivesWayToABurstDoesNotKeepTheWorkerThatItNeeds` comes with that commit, and fails without it. A first form with two queued tables passed, presumably since their buckets differed.
