@@ -28,6 +28,15 @@ These are on the code at "Let in a large append that small ones keep passing".
 | the 121 [scripts of earlier faults](old-reproductions-run-again.md) | 113 pass. The same six no longer fit, and the same two known faults show. No control was run |
 | posts and writers that start over, under 63 changes of columns and 9 kills and freezes | passed: 594 posts stored once, 610 repeats answered alike, 320 other rows and 94 false starts refused |
 
+These repeat it after the last planned fixes, at "List the hasty handover among the known issues". The soak, the mutations and the scripts were not repeated.
+
+| run | result |
+| --- | --- |
+| seeds 9100001 to 9100500 | none failed |
+| history: every fault, with backups; 572 s | passed: 105,743 calls, 669 posts |
+| history: two placers, movers, backups; 293 s | passed: 34,203 calls, 6 logs moved, 2 restores |
+| posts, under 90 changes of columns and 10 faults | passed: 693 posts, 685 repeats |
+
 ## The soak
 
 61 minutes: 29,280,000 rows and 20 faults, with no row lost, doubled or wrong, and no false receipt. The longest gap in a table's writes was 13.4 s.
@@ -40,7 +49,7 @@ These are on the code at "Let in a large append that small ones keep passing".
 | objects, thousands | 164 | 338 | 339 | 336 |
 
 Objects were level from minute 18, and threads throughout. **The live heap was not.** Byte arrays grew in size and not in number, as [the Parquet workspaces' once did](soak.md#the-last-megabyte-a-minute).
-No heap was dumped, so that cause is a guess.
+That was mended, and no heap was dumped this time, so the cause is unknown.
 
 ## Changed tests
 
