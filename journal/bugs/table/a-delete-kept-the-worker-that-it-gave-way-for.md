@@ -20,3 +20,14 @@ so two queued passes made a burst that could not pass. By default a node has 21 
 | never give way | Simplest, and [no gain was measured](../../decisions/table/cuts-and-sifting.md). But a burst that fills the link has still not been run |
 
 **Test.** `RemovalQueueTest.aDeleteThatGivesWayToABurstDoesNotKeepTheWorkerThatItNeeds` comes with that commit, and fails without it. A first form with two queued tables passed, presumably since their buckets differed.
+
+## The same command with the fix
+
+| with no fault on | before, two runs | after, one run |
+| --- | --- | --- |
+| checkpoints and parts of a single request that waited over 8 s | 24 of 798; 10 of 1,019 | 0 of 1,111 |
+| the longest of those, s | 12.5; 12.1 | 4.7 |
+| all waits over the limit of 10 s | 29; 6 | 4 |
+
+**So it still fails,** at up to 12.1 s. The three that it printed were checkpoints that the check makes call by call. In the one that I followed, no call took 2 s, and every watch that reached its owner said "done".
+The whole of `scripts/test` shared the cores. The limit was left alone, and the command has yet to be run on a quiet machine.
