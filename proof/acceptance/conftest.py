@@ -9,6 +9,7 @@ from harness import LAUNCHER, MINIO, DevCluster, MinioCluster
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--minio", action="store_true", help="use MinIO in the tests that take one store for a run")
+    parser.addoption("--seed", type=int, default=1, help="what test_drawn_changes.py draws from")
 
 
 @pytest.fixture(scope="session", autouse=True)
