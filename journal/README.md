@@ -215,6 +215,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Checking the promises of format 3](decisions/testing/checking-the-promises-of-format-3.md)
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
+- [Drawn changes on real nodes](decisions/testing/drawn-changes-on-real-nodes.md) Do a table's changes still agree with a model when they are mixed, and nodes die during them?
 - [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
 - [Freezing format 3 with buckets and specimens](decisions/testing/freezing-format-3.md)
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
