@@ -325,7 +325,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Throws if a process has stopped, with the end of its log. */
     public void requireRunning() {
-        requireRunning(members());
+        requireRunning(members().stream().filter(Member::wasStarted).toList());
     }
 
     private static void requireRunning(List<Member> needed) {

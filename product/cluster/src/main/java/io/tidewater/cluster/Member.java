@@ -109,6 +109,10 @@ public final class Member {
         }
     }
 
+    synchronized boolean wasStarted() {
+        return process != null;
+    }
+
     public synchronized boolean isAlive() {
         return process != null && process.isAlive();
     }
