@@ -50,3 +50,37 @@ All that ended were correct. My own limit of 400 s cut `overload-thrice --longer
 | `bucket-narrow`, logs there | all | 1.6; 3.7; 1.0 | 7.1; 16.1; 10.6 |
 | `bucket-slow`, logs there | all | 2.0; 7.0; 0.6 | 8.3; 14.2; 7.9 |
 | `bucket-down`, logs there | none; 191 connections opened | 2.5; 33.6; 5.1 | 7.7; 20.3; 12.8 |
+
+## A kill, with and without three trial changes
+
+d3147930 has the last fixes to placement. It alternated with a *trial* build, c4ed35bd, which lacks those and has [three changes meant to shorten a kill](where-a-kill-costs-time.md).
+That took the place of a comparison with 0.2. All passed, and the host withheld under 0.2 cores.
+
+| workload | build | seed | checkpoint p99 | hot table | append p99 | write gap | cores before the burst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `dense-kill` | d3147930 | 7791 | 2,820 | 2,322 | 1,210 | 2,673 | 3.45 |
+| | trial | 15098 | 2,871 | 3,226 | 1,010 | 2,548 | 3.14 |
+| | d3147930 | 6528 | 3,693 | 3,156 | 2,767 | 4,429 | 2.96 |
+| | trial | 17431 | 3,396 | 2,998 | 1,774 | 3,301 | 3.17 |
+| | d3147930 | 10943 | 2,273 | 2,423 | 774 | 1,897 | 3.11 |
+| | trial | 3186 | 2,458 | 2,359 | 700 | 1,652 | 2.59 |
+| `full-kill`, with `full`'s flags | trial | 14000 | 4,981 | 4,928 | 362 | 4,843 | 3.22 |
+| `cold-restart` | trial | 14485 | 25,805 | 26,952 | 31,162 | 34,926 | 3.12 |
+
+Checkpoints gained nothing. The append p99 and the write gap were lower in each pair, but by less than runs differ.
+I wrongly expected the trial to be released, so the last two rows are of code that was not. An earlier build's `full-kill` took 3,283.
+**A cold restart misses its 10 s on a calm host too:** the last tables wrote again 25 s after the nodes were started. The cause was not sought.
+
+## Trouble on d3147930
+
+The first four ran side by side on a calm host, and all were correct. No `control` ran, so compare with the same run's other phases. Waits are p99s in seconds.
+
+| scenario | served | appends before, during, after | bursts before, during, after |
+| --- | --- | --- | --- |
+| `all-crawl` | 33%; two claims lost; back in 11 s | 0.43; 34.3; 6.3 | 3.9; 22.0; 4.4 |
+| `node-crawls` | all | 0.42; 2.7; 0.37 | 3.5; 4.9; 4.6 |
+| `reconnect` | all | 0.50; 8.7; 0.33 | 4.3; 7.9; 4.7 |
+| `kill-third` of twelve, other tables | all | 0.58; 3.5; 0.70 | 6.1; 13.0; 8.8 |
+
+Then `small-batches` stored 431,127 rows a second on 3.63 cores, beside `large-batches` with 1,283,816 on 3.54.
+The performance page keeps earlier builds' figures for what was not run, and marks them. Those of `full-pause` (3.72 s) and `one-node` (7.59 s) are 5c155b07's.
