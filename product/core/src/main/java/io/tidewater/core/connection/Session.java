@@ -64,6 +64,7 @@ public final class Session {
 
     private boolean appendedLast;
     private long heardNanos;
+    private long askedForRoutesNanos;
     private long sentNanos;
     private long lookedNanos;
     private boolean midFrame;
@@ -191,6 +192,7 @@ public final class Session {
                 sessions.loop,
                 bytes -> sessions.post(() -> send(new Frame.Allowance(bytes))));
         this.heardNanos = sessions.loop.nanoTime();
+        this.askedForRoutesNanos = heardNanos - DEADLINE_NANOS;
     }
 
     int allowanceBytes() {
@@ -484,6 +486,9 @@ public final class Session {
         entry.stage = Stage.RUNNING;
         entry.beganNanos = heardNanos;
         appendedLast = call instanceof Call.Append;
+        if (call instanceof Call.GetRoutes) {
+            askedForRoutesNanos = heardNanos;
+        }
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
 
@@ -540,9 +545,13 @@ public final class Session {
         }
     }
 
+    boolean isWriter() {
+        return appendedLast;
+    }
+
     /** A writer soon hears from the node anyway, and a client that is stuck asks again within the deadline. */
     boolean mayAwaitRoutes(long now) {
-        return !appendedLast && now - heardNanos < DEADLINE_NANOS;
+        return now - (appendedLast ? askedForRoutesNanos : heardNanos) < DEADLINE_NANOS;
     }
 
     void flushSoon() {
