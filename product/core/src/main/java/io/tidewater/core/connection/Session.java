@@ -181,14 +181,14 @@ public final class Session {
         }
     }
 
-    Session(Sessions sessions, Pipe pipe, Service service, int mostAllowedBytes) {
+    Session(Sessions sessions, Pipe pipe, Service service, Allowance.Terms terms) {
         this.sessions = sessions;
         this.pipe = pipe;
         this.service = service;
         this.streams = new StreamNumbers(service);
         this.allowance = new Allowance(
                 sessions.port.allowances(),
-                mostAllowedBytes,
+                terms,
                 sessions.loop,
                 bytes -> sessions.post(() -> send(new Frame.Allowance(bytes))));
         this.heardNanos = sessions.loop.nanoTime();

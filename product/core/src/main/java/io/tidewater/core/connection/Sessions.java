@@ -24,9 +24,6 @@ public final class Sessions {
     /** The most that a client's {@link Allowance} grows to. Beside this many bytes, asking costs little. */
     public static final int ALLOWANCE_BYTES = 256 << 10;
 
-    /** Another node's connection carries the appends of many jobs. */
-    private static final int ALLOWANCES_OF_A_NODE = 16;
-
     private static final Duration TICK = Duration.ofMillis(50);
 
     /** With this many connections waiting, writing to sockets is the largest part of the thread's work. */
@@ -99,7 +96,9 @@ public final class Sessions {
     /** Greets a client. {@code listens} is false for another node, which has its own view of the routes. */
     public Session open(Pipe pipe, Service service, boolean listens) {
         announce();
-        var session = new Session(this, pipe, service, port.allowanceBytes() * (listens ? 1 : ALLOWANCES_OF_A_NODE));
+        int bytes = port.allowanceBytes();
+        var terms = listens ? Allowance.Terms.ofAJob(bytes) : Allowance.Terms.ofANode(bytes);
+        var session = new Session(this, pipe, service, terms);
         if (listens) {
             open.add(session);
             session.told = routes;
