@@ -9,33 +9,16 @@ import java.util.function.IntConsumer;
 
 /**
  * The rows that one connection may have unanswered without asking. The node has set memory aside for all of it, so it
- * never has to refuse them. It starts small, doubles when it runs short, and halves when half goes unused.
+ * never has to refuse them. It starts small, doubles when the client has to ask, and halves when half goes unused.
  */
 final class Allowance {
-    /**
-     * @param leastBytes part of what any connection costs
-     * @param headroom how many times its use the allowance is kept at
-     */
-    record Terms(int leastBytes, int mostBytes, int headroom) {
-        /** It starts with more than most jobs have unanswered. */
-        static Terms ofAJob(int mostBytes) {
-            return new Terms(mostBytes / 8, mostBytes, 1);
-        }
-
-        /**
-         * Another node's connection carries the appends of many jobs. When they are suddenly late it needs several times the room,
-         * and asking would take two more turns of loops that are behind (journal/decisions/speed/where-a-kill-costs-time.md).
-         */
-        static Terms ofANode(int mostBytesOfAJob) {
-            return new Terms(2 * mostBytesOfAJob, 64 * mostBytesOfAJob, 4);
-        }
-    }
+    /** What it starts with is part of what any connection costs, and more than most jobs have unanswered. */
+    private static final int MOST_DOUBLINGS = 3;
 
     private static final Duration REVIEW = Duration.ofSeconds(30);
 
     private final Budget pool;
     private final int mostBytes;
-    private final int headroom;
     private final Scheduler loop;
     private final IntConsumer tell;
 
@@ -47,13 +30,12 @@ final class Allowance {
     private boolean neededAll;
     private boolean reviewDue;
 
-    Allowance(Budget pool, Terms terms, Scheduler loop, IntConsumer tell) {
+    Allowance(Budget pool, int mostBytes, Scheduler loop, IntConsumer tell) {
         this.pool = pool;
-        this.mostBytes = terms.mostBytes();
-        this.headroom = terms.headroom();
+        this.mostBytes = mostBytes;
         this.loop = loop;
         this.tell = tell;
-        this.bytes = terms.leastBytes();
+        this.bytes = mostBytes >> MOST_DOUBLINGS;
     }
 
     int bytes() {
@@ -66,14 +48,7 @@ final class Allowance {
 
     void take(int rowBytes) {
         usedBytes += rowBytes;
-        if (wantedBytes() > bytes && tryToDouble()) {
-            tellOfGrowth();
-        }
-        neededAll |= wantedBytes() > bytes / 2;
-    }
-
-    private long wantedBytes() {
-        return (long) headroom * usedBytes;
+        neededAll |= usedBytes > bytes / 2;
     }
 
     void giveBack(int rowBytes) {
@@ -92,13 +67,9 @@ final class Allowance {
         }
         neededAll = true;
         if (bytes > before) {
-            tellOfGrowth();
+            tell.accept(bytes);
+            reviewLater();
         }
-    }
-
-    private void tellOfGrowth() {
-        tell.accept(bytes);
-        reviewLater();
     }
 
     void release() {
@@ -127,7 +98,7 @@ final class Allowance {
     }
 
     private void review() {
-        if (!neededAll && wantedBytes() <= bytes / 2 && !doublings.isEmpty()) {
+        if (!neededAll && usedBytes <= bytes / 2 && !doublings.isEmpty()) {
             doublings.pop().release();
             bytes /= 2;
             tell.accept(bytes);

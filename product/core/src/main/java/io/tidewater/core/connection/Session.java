@@ -64,7 +64,6 @@ public final class Session {
 
     private boolean appendedLast;
     private long heardNanos;
-    private long askedForRoutesNanos;
     private long sentNanos;
     private long lookedNanos;
     private boolean midFrame;
@@ -181,18 +180,17 @@ public final class Session {
         }
     }
 
-    Session(Sessions sessions, Pipe pipe, Service service, Allowance.Terms terms) {
+    Session(Sessions sessions, Pipe pipe, Service service, int mostAllowedBytes) {
         this.sessions = sessions;
         this.pipe = pipe;
         this.service = service;
         this.streams = new StreamNumbers(service);
         this.allowance = new Allowance(
                 sessions.port.allowances(),
-                terms,
+                mostAllowedBytes,
                 sessions.loop,
                 bytes -> sessions.post(() -> send(new Frame.Allowance(bytes))));
         this.heardNanos = sessions.loop.nanoTime();
-        this.askedForRoutesNanos = heardNanos - DEADLINE_NANOS;
     }
 
     int allowanceBytes() {
@@ -486,9 +484,6 @@ public final class Session {
         entry.stage = Stage.RUNNING;
         entry.beganNanos = heardNanos;
         appendedLast = call instanceof Call.Append;
-        if (call instanceof Call.GetRoutes) {
-            askedForRoutesNanos = heardNanos;
-        }
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
 
@@ -545,13 +540,9 @@ public final class Session {
         }
     }
 
-    boolean isWriter() {
-        return appendedLast;
-    }
-
     /** A writer soon hears from the node anyway, and a client that is stuck asks again within the deadline. */
     boolean mayAwaitRoutes(long now) {
-        return now - (appendedLast ? askedForRoutesNanos : heardNanos) < DEADLINE_NANOS;
+        return !appendedLast && now - heardNanos < DEADLINE_NANOS;
     }
 
     void flushSoon() {

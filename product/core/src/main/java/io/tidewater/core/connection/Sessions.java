@@ -13,7 +13,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -24,16 +23,16 @@ public final class Sessions {
     /** The most that a client's {@link Allowance} grows to. Beside this many bytes, asking costs little. */
     public static final int ALLOWANCE_BYTES = 256 << 10;
 
+    /** Another node's connection carries the appends of many jobs. */
+    private static final int ALLOWANCES_OF_A_NODE = 16;
+
     private static final Duration TICK = Duration.ofMillis(50);
 
     /** With this many connections waiting, writing to sockets is the largest part of the thread's work. */
     private static final int CROWD = 32;
 
-    /** Up to this size so few shards change hands that every node can tell all its clients of each. */
+    /** Up to this size so few shards change hands that every node can tell all its clients of each at once. */
     private static final int FEW_NODES = 6;
-
-    /** These writes take about a twentieth of a tick. */
-    static final int TOLD_IN_A_TICK = 64;
 
     /**
      * What all of a node's connections share.
@@ -71,10 +70,6 @@ public final class Sessions {
     final Port port;
     final Scheduler loop;
     private final Set<Session> open = new LinkedHashSet<>();
-
-    /** Those that wait for their turn to hear of new routes. Writers come first, since one may have calls at a frozen node too. */
-    private final SequencedSet<Session> untold = new LinkedHashSet<>();
-
     private final List<Session> watched = new ArrayList<>();
     private final List<Session> written = new ArrayList<>();
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
@@ -82,7 +77,6 @@ public final class Sessions {
     private final IdentityHashMap<Reply.Routes, List<Route>> changesSince = new IdentityHashMap<>();
     private Reply.Routes routes;
     private boolean ticking;
-    private boolean telling;
     private volatile int unansweredCalls;
 
     /** To be made and used on {@code loop}. */
@@ -96,9 +90,7 @@ public final class Sessions {
     /** Greets a client. {@code listens} is false for another node, which has its own view of the routes. */
     public Session open(Pipe pipe, Service service, boolean listens) {
         announce();
-        int bytes = port.allowanceBytes();
-        var terms = listens ? Allowance.Terms.ofAJob(bytes) : Allowance.Terms.ofANode(bytes);
-        var session = new Session(this, pipe, service, terms);
+        var session = new Session(this, pipe, service, port.allowanceBytes() * (listens ? 1 : ALLOWANCES_OF_A_NODE));
         if (listens) {
             open.add(session);
             session.told = routes;
@@ -148,7 +140,6 @@ public final class Sessions {
 
     void forget(Session session) {
         open.remove(session);
-        untold.remove(session);
     }
 
     private void drain() {
@@ -191,30 +182,9 @@ public final class Sessions {
                 || changed.stream().anyMatch(route -> port.address().equals(route.address()));
         long now = loop.nanoTime();
         for (Session session : open) {
-            if (session.mayAwaitRoutes(now)) {
+            if (toAll || session.mayAwaitRoutes(now)) {
                 session.flushSoon();
-            } else if (toAll && session.isWriter()) {
-                untold.addFirst(session);
-            } else if (toAll) {
-                untold.add(session);
             }
-        }
-        if (!telling) {
-            tellSome();
-        }
-    }
-
-    /**
-     * Telling thousands in one turn would hold up every append, just when a dead node's jobs arrive
-     * (journal/decisions/speed/where-a-kill-costs-time.md).
-     */
-    private void tellSome() {
-        for (int i = 0; i < TOLD_IN_A_TICK && !untold.isEmpty(); i++) {
-            untold.removeFirst().flushSoon();
-        }
-        telling = !untold.isEmpty();
-        if (telling) {
-            loop.schedule(TICK, () -> post(this::tellSome));
         }
     }
 
@@ -224,7 +194,6 @@ public final class Sessions {
         Reply.Routes told = session.told;
         if (told != null && told != routes) {
             session.told = routes;
-            untold.remove(session);
             List<Route> changed = changesSince(told);
             if (!changed.isEmpty()) {
                 pipe.write(new Frame.News(new Reply.Routes(changed, routes.nodes(), routes.runs(), routes.cluster())));

@@ -3,7 +3,6 @@ package io.tidewater.core.shard;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.TableFolders;
-import io.tidewater.core.lease.Workers;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.BaseFiles;
 import io.tidewater.core.shard.state.ReferencedObjects;
@@ -25,11 +24,8 @@ import org.jspecify.annotations.Nullable;
  * made while nodes ran replays like a sound one, and would seem healthy until somebody read it. Runs on the loop.
  */
 final class Scrubber {
-    /** On S3 that is about 200 reads a second. */
+    /** On S3 that is about 200 reads a second, which nothing else notices. */
     private static final int AT_ONCE = 4;
-
-    /** An heir in a burst has no cores to spare for those. */
-    private static final Duration REST_IN_A_BURST = Duration.ofSeconds(1);
 
     /** Base tables take some work to read, so they wait an interval for the takeover to pass, and then go slowly. */
     private static final int TABLES_PER_SWEEP_INTERVAL = 200;
@@ -41,7 +37,6 @@ final class Scrubber {
     }
 
     private final ShardContext context;
-    private final Workers workers;
     private final Queue<Tablet> unvisited = new ArrayDeque<>();
     private final Set<String> packs = new HashSet<>();
     private final Queue<Need> unseen = new ArrayDeque<>();
@@ -51,9 +46,8 @@ final class Scrubber {
     private final Map<Tablet, String> missingInBase = new LinkedHashMap<>();
     private int looking;
 
-    Scrubber(ShardContext context, Workers workers) {
+    Scrubber(ShardContext context) {
         this.context = context;
-        this.workers = workers;
         this.baseFiles = new BaseFiles(context.env().store(), context.env().lake()::filesOf);
     }
 
@@ -154,6 +148,7 @@ final class Scrubber {
     private void look(Need need) {
         context.resume(ReferencedObjects.lack(context.env().store(), need.key()))
                 .whenComplete((gone, failure) -> {
+                    looking--;
                     if (failure == null && gone.isPresent() && need.stands()) {
                         missing.put(need, gone.get());
                     } else if (failure == null) {
@@ -165,16 +160,7 @@ final class Scrubber {
                             lookOn();
                         });
                     }
-                    if (workers.isInBurst()) {
-                        context.chores().after(REST_IN_A_BURST, this::endLook);
-                    } else {
-                        endLook();
-                    }
+                    lookOn();
                 });
-    }
-
-    private void endLook() {
-        looking--;
-        lookOn();
     }
 }

@@ -116,7 +116,7 @@ public final class Shard {
         throttles = new Throttles(context, node.limitedNamespaces());
         admission = new Admission(context, leases.rows(), backpressure, load, throttles);
         new StallMonitor(context, merger, admission).start();
-        lacks = new Scrubber(context, leases.workers());
+        lacks = new Scrubber(context);
         lacks.start();
 
         var tombstones = new Tombstones(context);

@@ -16,7 +16,7 @@ class AllowanceTest {
     private final List<Integer> told = new ArrayList<>();
 
     private Allowance open() {
-        return new Allowance(pool, Allowance.Terms.ofAJob(256 * KIB), clock, told::add);
+        return new Allowance(pool, 256 * KIB, clock, told::add);
     }
 
     @Test
@@ -31,21 +31,6 @@ class AllowanceTest {
 
         assertThat(told).containsExactly(128 * KIB, 64 * KIB, 32 * KIB);
         assertThat(pool.bytes()).isZero();
-    }
-
-    @Test
-    void aNodeNeedNotAskWhenItsAppendsSuddenlyTakeFourTimesAsLong() {
-        var allowance = new Allowance(new Budget(64 << 20, 0), Allowance.Terms.ofANode(256 * KIB), clock, told::add);
-        for (int second = 0; second < 180; second++) {
-            for (int append = 0; append < 150; append++) {
-                allowance.take(10 * KIB);
-            }
-            allowance.giveBack(1500 * KIB);
-            clock.advanceOneSecond();
-        }
-
-        assertThat(told).containsExactly(1 << 20, 2 << 20, 4 << 20, 8 << 20);
-        assertThat(allowance.covers(4 * 1500 * KIB)).isTrue();
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.tidewater.server.calls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.FramePipe;
@@ -35,9 +34,6 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     /** Descriptions that may wait for memory on one connection. */
     private static final int MOST_WAITING = 256;
 
-    /** Of 64 KiB, in one poll. With Netty's 16, a loop that is behind would take less from a peer than its jobs send. */
-    private static final int READS_OF_A_NODE = 128;
-
     /** What all connections keep between calls. There is one budget because there is one heap. */
     static final Budget BINDINGS = Budget.of(MemoryUse.BINDINGS, 0);
 
@@ -45,7 +41,6 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
-    private final boolean fromNode;
 
     /** A large call that is being decoded, and the frames that came behind it. */
     private final Queue<CompletableFuture<Frame>> inLine = new ArrayDeque<>();
@@ -55,11 +50,10 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private long heardNanos = System.nanoTime();
     private int waiting;
 
-    ClientSocket(FrameCodec codec, Sessions.Port port, boolean fromNode, Function<Pipe, Session> opener) {
+    ClientSocket(FrameCodec codec, Sessions.Port port, Function<Pipe, Session> opener) {
         super(codec, true);
         this.codec = codec;
         this.port = port;
-        this.fromNode = fromNode;
         this.opener = opener;
         this.reader = new FrameReader(codec, true, this);
     }
@@ -72,10 +66,6 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         super.handlerAdded(context);
-        if (fromNode) {
-            MaxMessagesRecvByteBufAllocator reads = context.channel().config().getRecvByteBufAllocator();
-            reads.maxMessagesPerRead(READS_OF_A_NODE);
-        }
         session = opener.apply(this);
         session.servesToken(grant, BINDINGS);
         context.channel().closeFuture().addListener(_ -> context.executor().execute(session()::closed));

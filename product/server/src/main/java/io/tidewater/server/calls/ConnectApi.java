@@ -71,7 +71,7 @@ public final class ConnectApi {
         }
         boolean direct = CallsApi.isDirect(exchange);
         Grant grant = exchange.grant();
-        exchange.upgrade(loop -> new ClientSocket(codec, port, peer != null, pipe -> {
+        exchange.upgrade(loop -> new ClientSocket(codec, port, pipe -> {
             OfLoop shared = byLoop.computeIfAbsent(loop, this::equip);
             return shared.sessions.open(pipe, services.serviceFor(grant, direct ? null : shared.relay, peer), !direct);
         }));

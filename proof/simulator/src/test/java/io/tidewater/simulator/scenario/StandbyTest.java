@@ -5,14 +5,12 @@ import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.Generation;
-import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
-import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,33 +40,6 @@ class StandbyTest {
         assertThat(reads.hits()).isZero();
         reads.lift();
         assertThat(story.rowsInBase()).isEqualTo(10);
-    }
-
-    @Test
-    void anHeirPutsOffLookingForLostFilesUntilABurstIsOver() {
-        try (var busy = new Story(Story.hasty().workers(1), 2)) {
-            int tables = 40;
-            for (int i = 0; i < tables; i++) {
-                busy.await(busy.client.createTable(new TableName("shop", "idle_" + i), 1));
-            }
-            busy.writeTo(0, 5);
-            busy.writeTo(1, 5);
-            var beforeTheBurst = busy.hold(reading(".metadata"));
-            var passes = busy.hold(Story.uploading(ToyLake.DATA_SUFFIX));
-            busy.restartOwner();
-            var checkpoint = busy.client.checkpoint(Story.ORDERS);
-            busy.untilHit(passes);
-
-            beforeTheBurst.lift();
-            var looks = busy.when(reading(".metadata"), Fate.SUCCEEDS);
-            busy.pass(2);
-            assertThat(looks.hits()).isLessThan(tables / 2);
-
-            passes.lift();
-            busy.await(checkpoint);
-            busy.pass(2);
-            assertThat(looks.hits()).isGreaterThan(tables - 5);
-        }
     }
 
     @Test
