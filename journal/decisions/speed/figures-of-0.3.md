@@ -53,7 +53,7 @@ All that ended were correct. My own limit of 400 s cut `overload-thrice --longer
 
 ## A kill, with and without three trial changes
 
-d3147930 has the last fixes to placement. It alternated with a *trial* build, c4ed35bd, which lacks those and has [three changes meant to shorten a kill](where-a-kill-costs-time.md).
+d3147930 has the last fixes to placement. It alternated with a *trial* build, which lacks those and has [three changes meant to shorten a kill](where-a-kill-costs-time.md).
 That took the place of a comparison with 0.2. All passed, and the host withheld under 0.2 cores.
 
 | workload | build | seed | checkpoint p99 | hot table | append p99 | write gap | cores before the burst |
