@@ -90,6 +90,9 @@ public interface Workers {
         /** The store has kept it waiting with these rows decoded, so others should not wait for it. */
         void isHeldUpWith(DecodingMemory.Lease lease);
 
+        /** The job waits for others, which may have its place until {@code over} completes on the loop. */
+        void lendUntil(CompletableFuture<?> over);
+
         /** Only uploads and commits remain. */
         void encoded();
 

@@ -2,6 +2,7 @@ package io.tidewater.core.pool;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.port.Lake.Effort;
@@ -40,6 +41,7 @@ public final class WorkerPool implements Workers {
         private long memory;
         private int encoding = 1;
         private boolean ended;
+        private CompletableFuture<?> lent = Futures.done();
 
         private Running(Job job, Due due, Room room) {
             this.computing = slices.new Series(due);
@@ -111,8 +113,18 @@ public final class WorkerPool implements Workers {
             dispatchSoon();
         }
 
+        @Override
+        public void lendUntil(CompletableFuture<?> over) {
+            lent = over;
+            dispatchSoon();
+        }
+
         private boolean waitsForItsBucket() {
-            return !route.equals(Route.ONLY) && computing.idleNanos() >= PATIENCE.toNanos() && !onlyWaitsForMemory();
+            return !route.equals(Route.ONLY) && computing.idleNanos() >= PATIENCE.toNanos() && !waitsForOthers();
+        }
+
+        private boolean waitsForOthers() {
+            return !lent.isDone() || onlyWaitsForMemory();
         }
 
         private boolean onlyWaitsForMemory() {
@@ -281,14 +293,14 @@ public final class WorkerPool implements Workers {
 
     /**
      * Workers that wait for a slow bucket count only against jobs of their own route, and those that wait for decoding memory
-     * against none. Memory bounds them as ever.
+     * or give way against none. Memory bounds them as ever.
      */
     private void dispatch() {
         while (true) {
             List<Route> waiting = running.size() < workers ? List.of() : routesOfWaitingWorkers();
             long idle = running.size() < workers
                     ? 0
-                    : running.stream().filter(Running::onlyWaitsForMemory).count();
+                    : running.stream().filter(Running::waitsForOthers).count();
             long free = workers - running.size() + waiting.size() + idle;
             if (running.size() >= workers) {
                 lookAgainLater();

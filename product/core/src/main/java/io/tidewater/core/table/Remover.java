@@ -140,7 +140,7 @@ final class Remover {
                                             job.drops(),
                                             lot.keyPrefix(),
                                             context.commitTimeMillis(),
-                                            new Yielding(worker.due(), job)))
+                                            new Yielding(worker, job)))
                             .thenCompose(sifted -> {
                                 worker.encoded();
                                 return context.upload(sifted.uploads(), worker.due())
@@ -193,12 +193,14 @@ final class Remover {
 
     /** Low priority on its threads is not enough, since a round's reads and uploads share the store's with a burst. */
     private final class Yielding implements Lake.Sink {
+        private final Workers.Worker worker;
         private final Due due;
         private long looksLeft;
         private CompletableFuture<Void> calm = Futures.done();
 
-        Yielding(Due due, RemovalJob job) {
-            this.due = due;
+        Yielding(Workers.Worker worker, RemovalJob job) {
+            this.worker = worker;
+            this.due = worker.due();
             this.looksLeft = job.drops() ? LONGEST_WAY_GIVEN.dividedBy(LOOK_AGAIN) : 0;
         }
 
@@ -213,6 +215,9 @@ final class Remover {
                     .thenComposeAsync(
                             _ -> {
                                 calm = calm.isDone() ? untilCalm() : calm;
+                                if (!calm.isDone()) {
+                                    worker.lendUntil(calm);
+                                }
                                 return calm;
                             },
                             context.env().loop());

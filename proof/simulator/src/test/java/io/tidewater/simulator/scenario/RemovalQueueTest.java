@@ -47,6 +47,32 @@ class RemovalQueueTest {
         }
     }
 
+    @Test
+    void aDeleteThatGivesWayToABurstDoesNotKeepTheWorkerThatItNeeds() {
+        try (var story = new Story(Story.hasty().workers(1), 1)) {
+            story.write(1);
+            story.checkpoint();
+            List<TableName> others = tablesWithARow(story, 16);
+            others.forEach(
+                    table -> story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1))));
+            var finish = story.await(story.client.beginDelete(ORDERS, 0, Long.MAX_VALUE));
+            var burst = holdFilesOf(story, others);
+            others.subList(0, 2).forEach(story.client::checkpoint);
+            story.pass(1);
+            var deleted = finish.get();
+            story.pass(1);
+            var later =
+                    others.subList(2, 16).stream().map(story.client::checkpoint).toList();
+            story.pass(1);
+
+            burst.lift();
+            story.pass(5);
+
+            assertThat(later).allSatisfy(checkpoint -> assertThat(checkpoint).isCompleted());
+            assertThat(deleted).isCompletedWithValue(1L);
+        }
+    }
+
     private static Rule<?, ?> holdFilesOf(Story story, List<TableName> tables) {
         List<String> stems = tables.stream()
                 .map(table -> story.cluster.auditors().history().tablet(table, 0))
