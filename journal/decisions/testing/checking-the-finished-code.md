@@ -33,6 +33,7 @@ These repeat it after the last planned fixes, at "List the hasty handover among 
 | run | result |
 | --- | --- |
 | seeds 9100001 to 9100500 | none failed |
+| seeds 9200001 to 9201000, with the delete mended too | none failed. This check wrote that fix, and another model read it |
 | history: every fault, with backups; 572 s | passed: 105,743 calls, 669 posts |
 | history: two placers, movers, backups; 293 s | passed: 34,203 calls, 6 logs moved, 2 restores |
 | posts, under 90 changes of columns and 10 faults | passed: 693 posts, 685 repeats |
