@@ -48,19 +48,19 @@ final class ChainReader {
     <S extends LogState> CompletableFuture<S> readToEnd(
             ShardId shard, CompletableFuture<S> start, LogFolder folder, List<String> listed) {
         var pass = new Pass(shard, folder);
-        return pass.read(start, listed, WINDOW).thenCompose(state -> {
+        return pass.read(start, listed).thenCompose(state -> {
             if (!pass.hasLeft && pass.vouched <= state.position()) {
                 return Futures.completed(state);
             }
             // A listing takes time, and may show an object without an earlier one that landed meanwhile.
-            return readThrough(state, pass.hasLeft ? 0 : pass.vouched, WINDOW)
+            return readThrough(state, pass.hasLeft ? 0 : pass.vouched)
                     .thenCompose(_ -> list(state.folder(), state.position()))
                     .thenCompose(rest -> readToEnd(shard, Futures.completed(state), state.folder(), rest));
         });
     }
 
     /** Reads through a position that is known to have counted, with no listing. */
-    <S extends LogState> CompletableFuture<S> readThrough(S state, long last, int window) {
+    <S extends LogState> CompletableFuture<S> readThrough(S state, long last) {
         long from = state.position();
         if (from >= last) {
             return Futures.completed(state);
@@ -72,8 +72,8 @@ final class ChainReader {
                 .mapToObj(state::keyAt)
                 .toList();
         return AddedBucket.learnFor(state.folder().log(), store)
-                .thenCompose(_ -> new Pass(state.shard(), state.folder()).read(Futures.completed(state), keys, window))
-                .thenCompose(_ -> readThrough(state, last, window));
+                .thenCompose(_ -> new Pass(state.shard(), state.folder()).read(Futures.completed(state), keys))
+                .thenCompose(_ -> readThrough(state, last));
     }
 
     /** One reading of some of a folder's keys. */
@@ -88,8 +88,8 @@ final class ChainReader {
             this.folder = folder;
         }
 
-        <S extends LogState> CompletableFuture<S> read(CompletableFuture<S> start, List<String> keys, int window) {
-            Deque<CompletableFuture<?>> turns = new ArrayDeque<>(Collections.nCopies(window, Futures.done()));
+        <S extends LogState> CompletableFuture<S> read(CompletableFuture<S> start, List<String> keys) {
+            Deque<CompletableFuture<?>> turns = new ArrayDeque<>(Collections.nCopies(WINDOW, Futures.done()));
             CompletableFuture<S> applied = start;
             for (String key : keys) {
                 CompletableFuture<Optional<LogObject>> fetched = turns.remove()

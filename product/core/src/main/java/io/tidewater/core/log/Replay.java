@@ -35,9 +35,6 @@ public final class Replay<S extends LogState> {
     /** Each new attempt follows a snapshot that was stored during the last, so many in a row mean a sick store. */
     private static final int MOST_ATTEMPTS = 8;
 
-    /** Standbys catch up together, in a burst. With more reads they would take the ready connections from log writes. */
-    private static final int FOLLOWING_WINDOW = 4;
-
     /**
      * A state and where it came from.
      *
@@ -126,7 +123,7 @@ public final class Replay<S extends LogState> {
                 && snapshotPosition <= state.position()
                 && !state.endsWithFence();
         Result<S> moved = passed ? new Result<>(state, snapshotPosition, null) : result;
-        return reader.readThrough(state, last, FOLLOWING_WINDOW).thenApply(_ -> moved);
+        return reader.readThrough(state, last).thenApply(_ -> moved);
     }
 
     /**
