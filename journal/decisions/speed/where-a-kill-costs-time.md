@@ -5,7 +5,7 @@
 `dense-kill --deployed` had a checkpoint p99 of 2.3 to 3.0 s, and its appends seemed to wait longer than the release's. [A spare connection](../clients/a-spare-connection.md) had not mended that.
 
 I traced two fifths of the load on three nodes of two cores, each with 5.8 GB resident. The store and the load had four more cores, on a busy Ice Lake host.
-That gave figures like the full run's. **No full run was traced.** The tracing and the switches are in "Trace an append's stages, with switches to try".
+That gave figures like the full run's. **No full run was traced.** The tracing and its switches were not kept.
 
 | ms into the burst | what happens |
 | --- | --- |
