@@ -1,4 +1,4 @@
-"""Builds of other releases than this checkout's. Run this file to make the last one's ahead of the tests."""
+"""Builds of other releases than this checkout's. Run this file to make them ahead of the tests."""
 
 import fcntl
 import os
@@ -10,20 +10,20 @@ import pytest
 
 from harness import CLEAN_ENV, ROOT
 
-LAST_RELEASE = "7fb5a260"
-NEXT_LEVEL = Path(__file__).with_name("next-level.patch")
+FORMAT_2 = "7fb5a260"
+FORMAT_3 = "9cbbed40"
 
 
-def last_release() -> Path:
+def release(commit: str) -> Path:
     """A built checkout of it, which is made once and shared by every suite."""
-    folder = ROOT / "target/releases" / LAST_RELEASE
+    folder = ROOT / "target/releases" / commit
     folder.parent.mkdir(parents=True, exist_ok=True)
     with folder.with_suffix(".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (folder / "target/lib/tidewater.jar").exists():
-            archive = subprocess.run(["git", "archive", LAST_RELEASE], cwd=ROOT, capture_output=True, check=False)
+            archive = subprocess.run(["git", "archive", commit], cwd=ROOT, capture_output=True, check=False)
             if archive.returncode:
-                pytest.skip("the last release is built from the repository's history, which this checkout lacks")
+                pytest.skip("an earlier release is built from the repository's history, which this checkout lacks")
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir()
             subprocess.run(["tar", "-xm", "-C", folder], input=archive.stdout, check=True)
@@ -35,21 +35,5 @@ def jdk_tool(name: str) -> Path:
     return Path(subprocess.check_output([ROOT / "scripts/find-jdk"], env=CLEAN_ENV, text=True).strip()) / "bin" / name
 
 
-def next_release(folder: Path) -> Path:
-    """This checkout's build, laid out as a tarball, with a level added in the way that proof/fixtures describes."""
-    sources, classes, lib = folder / "product/core/src/main/java", folder / "classes", folder / "lib"
-    shutil.copytree(ROOT / sources.relative_to(folder), sources)
-    shutil.copytree(ROOT / "target/lib", lib, ignore=shutil.ignore_patterns("*.aot"))
-    shutil.copytree(ROOT / "scripts", folder / "scripts")
-    shutil.copy(ROOT / "tidewater", folder)
-    # Outside a repository, so that the patch's paths start at this folder.
-    alone = {**CLEAN_ENV, "GIT_CEILING_DIRECTORIES": str(folder.parent)}
-    subprocess.run(["git", "apply", "--unidiff-zero", NEXT_LEVEL], cwd=folder, env=alone, check=True)
-    jars = os.pathsep.join(map(str, lib.glob("*.jar")))
-    subprocess.run([jdk_tool("javac"), "-cp", jars, "-d", classes, *sources.rglob("*.java")], check=True)
-    subprocess.run([jdk_tool("jar"), "uf", *lib.glob("tidewater-core-*.jar"), "-C", classes, "."], check=True)
-    return folder
-
-
 if __name__ == "__main__":
-    print(last_release())
+    print(release(FORMAT_2), release(FORMAT_3))

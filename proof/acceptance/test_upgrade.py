@@ -1,4 +1,4 @@
-"""The upgrade from the last release stops every node once. No way of going about it loses a row."""
+"""The upgrade from release 0.2 stops every node once. No way of going about it loses a row."""
 
 import json
 import signal
@@ -11,7 +11,7 @@ import pytest
 
 from frail import FrailCluster, StoreRequest, behave
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, wait_until
-from releases import last_release
+from releases import FORMAT_2, release
 from repairs import TABLE, Writer, copy, post, stop_nodes
 from steady_load import steady_load
 from test_buckets import TWO
@@ -19,9 +19,9 @@ from test_buckets import TWO
 
 @pytest.fixture
 def old(frail: FrailCluster) -> Path:
-    """The cluster's nodes are of the last release, until the test sets another launcher."""
-    frail.launcher = str(last_release() / "tidewater")
-    return last_release()
+    """The cluster's nodes are of release 0.2, until the test sets another launcher."""
+    frail.launcher = str(release(FORMAT_2) / "tidewater")
+    return release(FORMAT_2)
 
 
 def note_versions(frail: FrailCluster) -> set[int]:
@@ -84,7 +84,7 @@ def test_a_bucket_that_is_down_puts_the_upgrade_off_and_old_nodes_can_carry_on(f
     frail.proxy.mischief = behave
     frail.launcher = str(old / "tidewater")
     frail.start_nodes()
-    # Clients are upgraded after nodes, so it is the last release's that reads.
+    # Clients are upgraded after nodes, so it is release 0.2's that reads.
     scan = [frail.launcher, "scan", TABLE, "--format", "jsonl"]
     rows = subprocess.check_output(scan, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S)
     assert [json.loads(row) for row in rows.splitlines()] == [{"note": "kept"}]

@@ -17,16 +17,20 @@ import java.util.concurrent.CompletableFuture;
  */
 @JsonIgnoreProperties({"id", "buckets"}) // A copy of the Identity may stand in for a lost one.
 public record ClusterFile(int roots, int level, boolean childrenApart) {
+    /** A new cluster has no older node to wait for, so it has every safeguard of this release from its first write. */
     public static ClusterFile fresh(int roots) {
-        return new ClusterFile(roots, Levels.LOWEST, true);
+        return new ClusterFile(roots, Levels.NEWEST, true);
+    }
+
+    public ClusterFile at(int otherLevel) {
+        return new ClusterFile(roots, otherLevel, childrenApart);
     }
 
     /**
-     * The cluster in this store, made with {@code roots} shards if there is none. The store learns its buckets, and uses
+     * The cluster in this store, which is {@code fresh} if there is none. The store learns its buckets, and uses
      * those that work. {@code ClusterBuckets} has seen to it that a store without this object is empty.
      */
-    public static CompletableFuture<ClusterFile> openOrCreate(ObjectStore store, int roots) {
-        var fresh = fresh(roots);
+    public static CompletableFuture<ClusterFile> openOrCreate(ObjectStore store, ClusterFile fresh) {
         return store.create(Keys.CLUSTER, Envelope.CLUSTER.write(fresh))
                 .thenCompose(rival -> rival.map(ClusterFile::read).orElse(fresh).arrange(store, ""))
                 .thenCompose(cluster -> AddedBucket.useKnown(store).thenApply(_ -> cluster));
@@ -61,7 +65,7 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
      * than they might, and raise it again.
      */
     public CompletableFuture<ClusterFile> raise(ObjectStore store, int to) {
-        var raised = new ClusterFile(roots, to, childrenApart);
+        var raised = at(to);
         return store.upload(Keys.CLUSTER, Envelope.CLUSTER.write(raised)).thenApply(_ -> raised);
     }
 

@@ -48,7 +48,7 @@ class MissingRowsTest {
 
     @BeforeEach
     void storeASnapshotBetweenTwoBatches() {
-        Futures.await(ClusterFile.openOrCreate(store, 1));
+        Futures.await(ClusterFile.openOrCreate(store, ClusterFile.fresh(1)));
         log(new LogRecord.Claim("http://node", "run"));
         log(
                 new LogRecord.Create(TABLE, new BaseTable("metadata", null, null, false), 0),

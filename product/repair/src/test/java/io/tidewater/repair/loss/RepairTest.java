@@ -81,7 +81,7 @@ class RepairTest {
 
     @BeforeEach
     void write() {
-        await(ClusterFile.openOrCreate(store, 2));
+        await(ClusterFile.openOrCreate(store, ClusterFile.fresh(2)));
         bucket.put("metadata", new byte[1]);
         log(home, new LogRecord.Claim("http://node", "run"));
         log(home, new LogRecord.Create(TABLE, new BaseTable("metadata", null, null, false), 0));

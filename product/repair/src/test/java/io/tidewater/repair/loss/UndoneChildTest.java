@@ -51,7 +51,7 @@ class UndoneChildTest {
 
     @BeforeEach
     void loseASplit() {
-        await(ClusterFile.openOrCreate(store, ROOTS.size()));
+        await(ClusterFile.openOrCreate(store, ClusterFile.fresh(ROOTS.size())));
         log(new LogRecord.Claim("http://node", "run"));
         remains.putAll(bucket.objects());
         log(new LogRecord.Split());

@@ -35,7 +35,7 @@ class SpareHeartbeatTest {
 
     @BeforeEach
     void beat() {
-        await(ClusterFile.openOrCreate(store, 2));
+        await(ClusterFile.openOrCreate(store, ClusterFile.fresh(2)));
         var status = Map.of("shards", List.of(Map.of("id", "000", "position", 5)), "pool", Map.of());
         second.put(
                 Keys.heartbeat(Keys.heartbeatsIn(1), "http://node"),

@@ -9,6 +9,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.core.runtime.NodeMemory;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Hardware;
@@ -43,6 +44,7 @@ public final class Cluster {
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
     private int waitingCalls = Machine.WAITING_CALLS;
     private @Nullable Hardware hardware;
+    private int newestLevel = Levels.NEWEST;
     private boolean choresStarve;
     private double slowestTaskMillis = QUICK_TASK_MILLIS;
 
@@ -89,6 +91,15 @@ public final class Cluster {
 
     public List<String> addresses() {
         return machines.stream().map(Machine::address).toList();
+    }
+
+    /** Machines that are added from now on run a release that knows levels up to this one. */
+    public void install(int level) {
+        newestLevel = level;
+    }
+
+    int newestLevel() {
+        return newestLevel;
     }
 
     public Machine addMachine() {

@@ -39,7 +39,7 @@ public final class Machine {
     private final String address;
     private final Disk disk;
     private Duration clockError = Duration.ZERO;
-    private int newestLevel = Levels.NEWEST;
+    private int newestLevel;
     private int crawls;
     private Host host;
     private Node node;
@@ -52,6 +52,7 @@ public final class Machine {
         this.cluster = cluster;
         this.world = cluster.world();
         this.address = address;
+        this.newestLevel = cluster.newestLevel();
         this.disk = new Disk(world);
         this.host = new Host(world, address, cluster.hardware());
         this.memory = cluster.newMemory();

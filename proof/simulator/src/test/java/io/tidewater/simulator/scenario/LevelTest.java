@@ -10,9 +10,9 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** When the level rises. That nodes then write what it adds is for the acceptance tests, which build such a release. */
+/** When the level rises. That nodes then write what it adds is for the acceptance tests, which build the last release. */
 class LevelTest {
-    private static final int NOW = Levels.LOWEST;
+    private static final int NOW = Levels.NEWEST;
     private static final int NEXT = Levels.NEWEST + 1;
 
     /** Well over the time for which every node must have known the next level. */

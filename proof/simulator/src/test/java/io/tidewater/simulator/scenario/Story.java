@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
@@ -55,8 +56,18 @@ final class Story implements AutoCloseable {
     }
 
     Story(Settings.Builder settings, int tablets, World world) {
+        this(settings, tablets, world, Levels.NEWEST);
+    }
+
+    /** A cluster that stays at this level until a later release is installed on its machines. */
+    static Story atLevel(int level, Settings.Builder settings, int tablets) {
+        return new Story(settings, tablets, new World(1, null), level);
+    }
+
+    private Story(Settings.Builder settings, int tablets, World world, int level) {
         this.world = world;
         cluster = new Cluster(world, settings.build());
+        cluster.install(level);
         ending = new Ending(cluster);
         for (int i = 0; i < 3; i++) {
             cluster.addMachine();

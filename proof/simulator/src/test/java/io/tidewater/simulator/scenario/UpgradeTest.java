@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The step from formats 1 and 2, which stops every node once. */
 class UpgradeTest {
     @AutoClose
-    private final Story story = new Story(Story.hasty().shards(12), 1);
+    private final Story story = Story.atLevel(Levels.LOWEST, Story.hasty().shards(12), 1);
 
     private final Map<String, byte[]> objects = story.cluster.store().objects();
     private final Machine first = story.cluster.machines().getFirst();

@@ -1,18 +1,19 @@
-"""A release that adds to the format rolls in under load. That release exists only here: see next-level.patch."""
+"""This release replaces 0.3 one node at a time, under the load of old and new clients."""
 
-from pathlib import Path
+import pytest
 
 from frail import FrailCluster, StoreRequest
 from harness import LAUNCHER, PATIENCE_S, ROOT, wait_until
-from releases import next_release
+from releases import FORMAT_3, release
 from steady_load import steady_load
 
 # The level rises after 50 of these.
 QUICKER = "--failure-timeout=500ms"
 
 
-def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, tmp_path: Path) -> None:
-    following = str(next_release(tmp_path / "next") / "tidewater")
+@pytest.mark.parametrize("old_clients", [True, False])
+def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clients: bool) -> None:
+    frail.launcher = old = str(release(FORMAT_3) / "tidewater")
     versions: set[int] = set()
     looks: list[StoreRequest] = []
 
@@ -28,8 +29,8 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, tmp_path:
 
     frail.proxy.mischief = note
     frail.start_nodes(QUICKER)
-    with steady_load(frail, ROOT) as load:
-        replace(0, following)
+    with steady_load(frail, release(FORMAT_3) if old_clients else ROOT) as load:
+        replace(0, LAUNCHER)
         looks.clear()
         wait_until(lambda: len(looks) > 2 * 55, "both nodes to have looked at the level for longer than it waits")
         # The old node reads all that the new one has written.
@@ -38,14 +39,14 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, tmp_path:
         assert max(versions) == 3
 
         frail.start_node(0, QUICKER)
-        replace(1, following)
+        replace(1, LAUNCHER)
         wait_until(lambda: 4 in versions, "a record of the next level")
         assert "the cluster is now at level 4" in frail.log()
         load.await_progress()
 
         frail.nodes[1].kill()
         frail.nodes[1].wait()
-        frail.launcher = LAUNCHER
+        frail.launcher = old
         frail.nodes[1] = frail.launch_node(1)
         assert frail.nodes[1].wait(PATIENCE_S) == 1
         assert "the cluster is at level 4, and this release knows levels up to 3" in frail.log()
