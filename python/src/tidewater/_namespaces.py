@@ -1,7 +1,7 @@
 """Reads and changes namespaces' rules, and works on all of a namespace's tables."""
 
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import timedelta
 from typing import Self, TypeVar
 
@@ -42,14 +42,8 @@ class Namespaces:
         return Namespace.from_rules(await self._call(namespace, {"op": "describe_namespace"}))
 
     async def change(self, namespace: str, call: Message) -> Namespace:
-        """Starts again if another change gets in first."""
-        while True:
-            read = await self._call(namespace, {"op": "describe_namespace"})
-            try:
-                return Namespace.from_rules(await self._call(namespace, call | {"from_revision": read["revision"]}))
-            except TidewaterError as refusal:
-                if refusal.code != ErrorCode.SCHEMA_CONFLICT:
-                    raise
+        read = await self._call(namespace, {"op": "describe_namespace"})
+        return Namespace.from_rules(await self._call(namespace, call | {"from_revision": read["revision"]}))
 
     async def apply_retention(self, namespace: str, overwrite: bool, dry_run: bool) -> list[str]:
         usual, tables = (await self.describe(namespace)).default_retention, Tables(self.router)
@@ -58,11 +52,20 @@ class Namespaces:
 
         async def apply(name: str) -> str | None:
             read = await tables.definition(name)
-            types = {field["name"]: field["type"] for field in read["schemas"][-1]["fields"]}
-            own = Retention.of_table(read)
-            if types.get(usual.column) not in _TIME_TYPES or own == usual or (own and not overwrite):
+            times = {
+                field["name"].lower(): field["name"]
+                for field in read["schemas"][-1]["fields"]
+                if field["type"] in _TIME_TYPES
+            }
+            column, own = times.get(usual.column.lower()), Retention.of_table(read)
+            if column is None or own == replace(usual, column=column) or (own and not overwrite):
                 return None
-            await tables.change_as_read(read, {"kind": "set_retention", "retention": usual.to_message()}, dry_run)
+            try:
+                await tables.change_as_read(read, {"kind": "set_retention", "retention": usual.to_message()}, dry_run)
+            except TidewaterError as refusal:
+                if refusal.code not in (ErrorCode.COMMIT_FORGOTTEN, ErrorCode.SCHEMA_CONFLICT):
+                    raise
+                return None  # Its retention or its column has changed since it was read.
             return name
 
         return [name for name in await for_each(await self.tables(namespace), apply) if name]

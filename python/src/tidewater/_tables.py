@@ -140,21 +140,10 @@ class Tables:
         return await self.change_as_read(await self.definition(table), change, dry_run)
 
     async def change_as_read(self, read: Message, change: Message, dry_run: bool) -> Table:
-        """Sends `change` again if another rule gets in first. Its columns keep the meaning that they have in `read`."""
-        table = read["name"]
-        call = {"op": "change_table", "table": table, "table_id": read["id"], "change": change, "dry_run": dry_run}
-        call["from_schema_id"] = len(read["schemas"]) - 1
-        revision = read["rules"]["revision"]
-        while True:
-            try:
-                return Table.from_definition((await self.router.call(call | {"from_revision": revision}))["definition"])
-            except TidewaterError as refusal:
-                if refusal.code != ErrorCode.SCHEMA_CONFLICT:
-                    raise
-                current = await self.definition(table)
-                if current["id"] != read["id"] or current["rules"]["revision"] == revision:
-                    raise
-            revision = current["rules"]["revision"]
+        """Makes `change` with the columns that `read` has, unless the rule that it sets has changed since."""
+        call = {"op": "change_table", "table": read["name"], "table_id": read["id"], "change": change}
+        call |= {"from_schema_id": len(read["schemas"]) - 1, "from_revision": read["rules"]["revision"]}
+        return Table.from_definition((await self.router.call(call | {"dry_run": dry_run}))["definition"])
 
     async def drop(self, table: str) -> None:
         await self.router.call({"op": "drop_table", "table": table, "table_id": (await self.definition(table))["id"]})

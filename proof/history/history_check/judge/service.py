@@ -53,7 +53,7 @@ OF_PRUNED_TABLES = {
     "delete_rows": {"deleted"},
     "delete": {"deleted"},
     "dry_run": {"deleted"},
-    "change_table": {"table", "schema_conflict"},
+    "change_table": {"table", "schema_conflict", "commit_forgotten"},
 }
 ANSWERS |= OF_PRUNED_TABLES
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these

@@ -29,7 +29,10 @@ public enum ErrorCode {
     TRANSACTION_FENCED(409, Remedy.FIX_REQUEST),
     /** A commit's number is not the next, and it is no repeat of the last. */
     COMMIT_CONFLICT(409, Remedy.FIX_REQUEST),
-    /** So many holders have committed since this one was fenced that nobody knows any more whose commit had its number. */
+    /**
+     * This copy of a write changed nothing, and the node cannot tell whether an earlier one did. Sending it again will not settle
+     * that: read the cursor, the offset or the rules.
+     */
     COMMIT_FORGOTTEN(410, Remedy.FIX_REQUEST),
     /** The batch starts beyond the stream's next offset. */
     OFFSET_GAP(409, Remedy.FIX_REQUEST),

@@ -1,6 +1,8 @@
 package io.tidewater.api.table;
 
 import io.tidewater.api.table.Retention.ByName;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ public record NamespaceRules(
         String namespace,
         int revision,
         @Nullable RateLimit limit,
-        @Nullable ByName retention) {
+        @Nullable ByName retention) implements Rules {
 
     public NamespaceRules {
         TableName.requireNamespace(namespace);
@@ -21,6 +23,11 @@ public record NamespaceRules(
 
     public static NamespaceRules none(String namespace) {
         return new NamespaceRules(namespace, 0, null, null);
+    }
+
+    @Override
+    public List<?> each() {
+        return Arrays.asList(limit, retention);
     }
 
     public NamespaceRules withRevision(int other) {

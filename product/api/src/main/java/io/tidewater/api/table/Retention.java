@@ -31,7 +31,7 @@ public record Retention(int fieldId, long keepMillis) {
         }
 
         public boolean fits(Schema schema) {
-            return schema.fields().stream().anyMatch(field -> field.name().equals(column) && holdsTimes(field));
+            return schema.indexOf(column) >= 0 && holdsTimes(schema.field(column));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.api.table;
 
 import io.tidewater.api.schema.Schema;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,18 @@ public record TableRules(
         boolean writersMayReplace,
         boolean gainsColumns,
         @Nullable Retention retention,
-        Sorting sorting) {
+        Sorting sorting)
+        implements Rules {
     public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
+    }
+
+    /** Partitionings are only ever added, and a rename may list the first without changing it. */
+    @Override
+    public List<?> each() {
+        return Arrays.asList(Math.max(1, partitionings.size()), writersMayReplace, gainsColumns, retention, sorting);
     }
 
     /** Those that a new table with this schema takes over. They come from a client, so each is checked against it. */

@@ -16,6 +16,7 @@ import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.table.Namespaces;
 import io.tidewater.server.settings.Kind;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -130,6 +131,9 @@ public final class NamespaceCommand implements Group {
                 return Exit.DONE;
             }
             List<TableName> changed = session.await(session.namespaces().apply(plan));
+            var skipped = new LinkedHashSet<>(plan.names());
+            changed.forEach(skipped::remove);
+            skipped.forEach(table -> terminal.note("Skipped " + table + ", which has changed since it was listed."));
             return report(
                     terminal,
                     Map.of("tables", changed),

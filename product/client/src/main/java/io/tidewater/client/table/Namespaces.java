@@ -8,13 +8,13 @@ import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -90,28 +90,41 @@ public final class Namespaces {
                 }));
     }
 
-    /** Gives just those tables the retention, by the columns that they had when it was planned, and returns their names. */
+    /**
+     * Gives just those tables the retention, by the columns that they had when it was planned, and returns their names. It leaves
+     * out any whose retention has changed since, or whose column has gone.
+     */
     public CompletableFuture<List<TableName>> apply(RetentionPlan plan) {
         var change = new DefinitionChange.SetRetention(plan.retention());
         return Operation.run(
                 caller,
                 operation -> operation
-                        .adopt(tables.forEach(plan.tables(), table -> tables.change(table, change)))
-                        .thenApply(changed -> changed.stream()
-                                .map(reply -> reply.definition().name())
-                                .toList()));
+                        .adopt(tables.forEach(plan.tables(), table -> changeUnlessOvertaken(operation, table, change)))
+                        .thenApply(changed ->
+                                changed.stream().flatMap(Optional::stream).toList()));
+    }
+
+    private static CompletableFuture<Optional<TableName>> changeUnlessOvertaken(
+            Caller caller, TableDefinition read, DefinitionChange change) {
+        return caller.call(new Call.ChangeTable(read, change, false))
+                .thenApply(changed -> Optional.of(read.name()))
+                .exceptionally(thrown -> {
+                    TidewaterException refusal = TidewaterException.from(thrown);
+                    if (refusal.code() != ErrorCode.COMMIT_FORGOTTEN && refusal.code() != ErrorCode.SCHEMA_CONFLICT) {
+                        throw refusal;
+                    }
+                    return Optional.empty();
+                });
     }
 
     private static CompletableFuture<NamespaceRules> describe(Caller caller, String namespace) {
         return caller.call(new Call.DescribeNamespace(namespace)).thenApply(Reply.Namespace::rules);
     }
 
-    /** It starts again if another change gets in first. */
     private static CompletableFuture<NamespaceRules> change(
             Caller caller, String namespace, Function<NamespaceRules, Call.Routed<Reply.Namespace>> change) {
         return describe(caller, namespace)
                 .thenCompose(read -> caller.call(change.apply(read)))
-                .thenApply(Reply.Namespace::rules)
-                .exceptionallyCompose(Futures.on(ErrorCode.SCHEMA_CONFLICT, () -> change(caller, namespace, change)));
+                .thenApply(Reply.Namespace::rules);
     }
 }

@@ -203,43 +203,21 @@ public final class Tables {
                 caller,
                 operation -> operation
                         .call(new Call.DescribeTable(table))
-                        .thenCompose(current ->
-                                change(operation, new Call.ChangeTable(current.definition(), change, false))));
+                        .thenCompose(
+                                current -> operation.call(new Call.ChangeTable(current.definition(), change, false))));
     }
 
-    /** The same to a table that was read earlier, so that the change names the columns that the caller saw. */
+    /**
+     * The same to a table that was read earlier, so that the change names the columns that the caller saw. It fails as
+     * {@code commit_forgotten} if the rule that it sets has changed since.
+     */
     public CompletableFuture<Reply.Table> change(TableDefinition read, DefinitionChange change) {
-        return Operation.run(caller, operation -> change(operation, new Call.ChangeTable(read, change, false)));
+        return caller.call(new Call.ChangeTable(read, change, false));
     }
 
     /** The table as the change would leave it, or the change's refusal. Nothing is stored. */
     public CompletableFuture<Reply.Table> tryOut(TableDefinition read, DefinitionChange change) {
         return caller.call(new Call.ChangeTable(read, change, true));
-    }
-
-    /** It is sent again if another rule has changed meanwhile. Its columns keep the meaning that they had when it was made. */
-    private static CompletableFuture<Reply.Table> change(Caller caller, Call.ChangeTable call) {
-        return caller.call(call).exceptionallyCompose(thrown -> {
-            TidewaterException refusal = TidewaterException.from(thrown);
-            if (refusal.code() != ErrorCode.SCHEMA_CONFLICT) {
-                throw refusal;
-            }
-            return caller.call(new Call.DescribeTable(call.table())).thenCompose(current -> {
-                TableDefinition now = current.definition();
-                if (!now.id().equals(call.tableId()) || now.rules().revision() == call.fromRevision()) {
-                    throw refusal;
-                }
-                return change(
-                        caller,
-                        new Call.ChangeTable(
-                                call.table(),
-                                call.tableId(),
-                                call.fromSchemaId(),
-                                now.rules().revision(),
-                                call.change(),
-                                false));
-            });
-        });
     }
 
     /** Drops the table that has this name now. A retry can never drop a later table of the same name. */

@@ -45,18 +45,7 @@ final class NamespaceCalls {
     }
 
     CompletableFuture<Reply> change(String namespace, int fromRevision, UnaryOperator<NamespaceRules> change) {
-        return context.log()
-                .confirm()
-                .thenCompose(_ -> logIfNext(manifest.rulesOf(namespace), fromRevision, change))
-                .thenCompose(_ -> {
-                    NamespaceRules now = manifest.rulesOf(namespace);
-                    if (!now.equals(change.apply(now))) {
-                        throw new TidewaterException(
-                                ErrorCode.SCHEMA_CONFLICT,
-                                "the rules of namespace " + namespace + " have changed since they were read");
-                    }
-                    return keepSpreading(namespace, 0).thenApply(_ -> new Reply.Namespace(now));
-                });
+        return context.log().confirm().thenCompose(_ -> logUntilInForce(namespace, fromRevision, change));
     }
 
     CompletableFuture<Reply> install(Call.InstallNamespace call) {
@@ -64,18 +53,22 @@ final class NamespaceCalls {
                 .thenApply(_ -> new Reply.ShardEnd(manifest.shard().end()));
     }
 
-    private CompletableFuture<Void> logIfNext(
-            NamespaceRules now, int fromRevision, UnaryOperator<NamespaceRules> change) {
+    /** A record counts for nothing if another has taken its revision, so the change is then worked out again. */
+    private CompletableFuture<Reply> logUntilInForce(
+            String namespace, int fromRevision, UnaryOperator<NamespaceRules> change) {
+        NamespaceRules now = manifest.rulesOf(namespace);
         NamespaceRules wanted = change.apply(now);
-        if (now.revision() != fromRevision || now.equals(wanted)) {
-            return Futures.done();
+        if (now.equals(wanted)) {
+            return keepSpreading(namespace, 0).thenApply(_ -> new Reply.Namespace(now));
         }
+        manifest.ruleChangesOf(namespace).requireUnchangedSince(fromRevision, wanted, "namespace " + namespace);
         if (now.revision() == 0 && manifest.namespaces().size() >= Limits.MAX_NAMESPACES_WITH_RULES) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
                     Limits.MAX_NAMESPACES_WITH_RULES + " namespaces have been given rules, which is the limit");
         }
-        return log(wanted.withRevision(now.revision() + 1), true);
+        return log(wanted.withRevision(now.revision() + 1), true)
+                .thenCompose(_ -> logUntilInForce(namespace, fromRevision, change));
     }
 
     /** Gives the outcome of one attempt. Others follow if that fails. */

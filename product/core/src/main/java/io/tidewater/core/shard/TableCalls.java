@@ -29,7 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** Creating, describing, altering, dropping and listing tables. */
 final class TableCalls {
@@ -150,7 +150,8 @@ final class TableCalls {
     CompletableFuture<Reply> alter(Call.AlterTable call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         int from = call.fromSchemaId();
-        return redefine(ref, table -> {
+        return redefine(ref, home -> {
+            TableDefinition table = home.definition();
             TableDefinition read = table.upTo(from);
             call.schema().validate().checkEvolvesFrom(read.schema());
             Schema wanted = read.history().withUnusedIds(call.schema());
@@ -158,7 +159,9 @@ final class TableCalls {
                 return table.withSchema(wanted);
             }
             if (!table.schemas().get(from + 1).equals(wanted)) {
-                throw changedMeanwhile("schema", table);
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "the schema of \"" + table.name() + "\" has changed since it was read");
             }
             return table;
         });
@@ -166,18 +169,19 @@ final class TableCalls {
 
     CompletableFuture<Reply> change(Call.ChangeTable call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
-        UnaryOperator<TableDefinition> change = table -> {
+        Function<Tablet, TableDefinition> change = home -> {
+            TableDefinition table = home.definition();
             TableDefinition next =
                     call.change().applyTo(table, table.upTo(call.fromSchemaId()).schemaId());
-            if (!next.rules().equals(table.rules()) && table.rules().revision() != call.fromRevision()) {
-                throw changedMeanwhile("definition", table);
-            }
+            home.ruleChanges()
+                    .requireUnchangedSince(
+                            call.fromRevision(), next.rules(), table.name().toString());
             return next;
         };
         return call.dryRun()
                 ? lookup.confirmed(ref)
-                        .thenApply(home -> new Reply.Table(
-                                change.apply(home.definition()), home.home().base(), views.receipt(home)))
+                        .thenApply(home ->
+                                new Reply.Table(change.apply(home), home.home().base(), views.receipt(home)))
                 : redefine(ref, change);
     }
 
@@ -185,9 +189,9 @@ final class TableCalls {
      * The one way in which a definition changes. It publishes what {@code change} makes of the definition until that is the
      * definition itself, so a change that another overtakes is worked out again. It answers once every tablet has the result.
      */
-    private CompletableFuture<Reply> redefine(TabletRef ref, UnaryOperator<TableDefinition> change) {
+    private CompletableFuture<Reply> redefine(TabletRef ref, Function<Tablet, TableDefinition> change) {
         return lookup.confirmed(ref).thenCompose(home -> {
-            var alter = new TableChange.Alter(home.definition(), change.apply(home.definition()));
+            var alter = new TableChange.Alter(home.definition(), change.apply(home));
             if (alter.newSchema() == null && !alter.changesRules()) {
                 return home.hasIntent()
                         ? intents.finish(home)
@@ -205,12 +209,6 @@ final class TableCalls {
                     .thenCompose(_ -> intents.finish(home))
                     .thenCompose(_ -> redefine(ref, change));
         });
-    }
-
-    private static TidewaterException changedMeanwhile(String what, TableDefinition table) {
-        return new TidewaterException(
-                ErrorCode.SCHEMA_CONFLICT,
-                "the " + what + " of \"" + table.name() + "\" has changed since it was read");
     }
 
     CompletableFuture<Reply> drop(Call.DropTable call) {

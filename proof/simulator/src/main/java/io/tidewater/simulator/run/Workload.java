@@ -372,7 +372,9 @@ final class Workload {
                         || known.step >= named
                         || cluster.auditors().ledger().mayBeDropped(known.tableId);
             }
-            case TRANSACTION_FENCED, COMMIT_FORGOTTEN -> action == Action.COMMIT || losses.hasStoppedStreams(table);
+            case TRANSACTION_FENCED -> action == Action.COMMIT || losses.hasStoppedStreams(table);
+            case COMMIT_FORGOTTEN ->
+                action == Action.COMMIT || action == Action.SORT || losses.hasStoppedStreams(table);
             // Staged rows are encoded before they are acknowledged.
             case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.couldNotEncode(table, began);
             case NO_SUCH_TRANSACTION -> undone;

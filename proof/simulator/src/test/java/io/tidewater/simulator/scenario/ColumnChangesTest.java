@@ -107,7 +107,7 @@ class ColumnChangesTest {
         send(on);
         change(new DefinitionChange.GainColumns(false));
 
-        assertThat(refusalOf(story.client.router().call(on))).isEqualTo(ErrorCode.SCHEMA_CONFLICT);
+        assertThat(refusalOf(story.client.router().call(on))).isEqualTo(ErrorCode.COMMIT_FORGOTTEN);
         assertThat(story.await(bring("x")).definition().schemaId()).isZero();
     }
 

@@ -26,6 +26,7 @@ import io.tidewater.core.log.LogState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class Manifest implements LogState {
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
     private final TableNames names = new TableNames();
     private final Map<String, SavedNamespace> namespaces = new LinkedHashMap<>();
+    private final Map<String, RuleChanges> ruleChanges = new HashMap<>();
     private final ActiveTablets active = new ActiveTablets();
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
@@ -529,7 +531,11 @@ public final class Manifest implements LogState {
     }
 
     private void rule(SavedNamespace next) {
-        namespaces.merge(next.name(), next, (old, _) -> next.replaces(old) ? next : old);
+        RuleChanges changes = ruleChangesOf(next.name());
+        changes.follow(namespaces
+                .merge(next.name(), next, (old, _) -> next.replaces(old) ? next : old)
+                .restore());
+        ruleChanges.put(next.name(), changes);
         namespaceChanges++;
     }
 
@@ -599,6 +605,10 @@ public final class Manifest implements LogState {
     public NamespaceRules rulesOf(String namespace) {
         SavedNamespace saved = namespaces.get(namespace);
         return saved == null ? NamespaceRules.none(namespace) : saved.restore();
+    }
+
+    public RuleChanges ruleChangesOf(String namespace) {
+        return ruleChanges.getOrDefault(namespace, new RuleChanges(NamespaceRules.none(namespace)));
     }
 
     /** It rises whenever {@link #namespaces} may have changed. */

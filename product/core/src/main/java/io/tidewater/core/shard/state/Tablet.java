@@ -39,6 +39,7 @@ public final class Tablet {
     private TableDefinition definition;
     private @Nullable Home home;
     private @Nullable FormerSchemas formerSchemas;
+    private @Nullable RuleChanges ruleChanges;
     private GenerationNumbering numbering = GenerationNumbering.FIRST;
     private long place;
     private boolean removed;
@@ -169,6 +170,13 @@ public final class Tablet {
         return formerSchemas;
     }
 
+    public RuleChanges ruleChanges() {
+        if (ruleChanges == null) {
+            ruleChanges = new RuleChanges(definition.rules());
+        }
+        return ruleChanges;
+    }
+
     public Streams streams() {
         return streams;
     }
@@ -240,6 +248,7 @@ public final class Tablet {
 
     void adoptRules(TableRules rules) {
         if (rules.revision() > definition.rules().revision()) {
+            ruleChanges().follow(rules);
             definition = definition.withRules(rules);
         }
     }
