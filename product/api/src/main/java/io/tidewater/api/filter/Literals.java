@@ -1,5 +1,6 @@
 package io.tidewater.api.filter;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tidewater.api.filter.Filter.Operator;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Column;
@@ -60,14 +61,14 @@ final class Literals {
     private void read(Operator operator) {
         int start = lexer.position();
         try {
-            Object value = value();
+            Object value = value(operator);
             values.append(value instanceof BigDecimal number ? toScale(number, operator) : value);
         } catch (BadRowException e) {
             throw lexer.errorAt(start, e.reason());
         }
     }
 
-    private Object value() {
+    private Object value(Operator operator) {
         if (lexer.acceptKeyword("null")) {
             throw new BadRowException("nothing compares with NULL: write IS NULL or IS NOT NULL");
         }
@@ -90,7 +91,37 @@ final class Literals {
         if (text == null) {
             throw lexer.expected("a value of type " + type + " (text, dates and times go in 'single quotes')");
         }
-        return ValueText.parse(type, text);
+        Object value = ValueText.parse(type, text);
+        return value instanceof Double near && Double.isFinite(near)
+                ? toFloating(new BigDecimal(text), near, operator)
+                : value;
+    }
+
+    /**
+     * A literal between two of the column's values is rounded so that the comparison stays true of the same ones. But a value's
+     * shortest text means that value, so {@code <= 0.1} passes what was written as 0.1.
+     */
+    private double toFloating(BigDecimal literal, double near, Operator operator) {
+        boolean single = type.equals(Type.FLOAT);
+        double nearest = single ? (float) near : near;
+        // Python and JavaScript show a float as the double that it equals.
+        String asDouble = NumberOutput.toString(nearest, true);
+        String shortest = single ? NumberOutput.toString((float) nearest, true) : asDouble;
+        int side = literal.compareTo(new BigDecimal(nearest));
+        if (side == 0
+                || literal.compareTo(new BigDecimal(shortest)) == 0
+                || literal.compareTo(new BigDecimal(asDouble)) == 0) {
+            return nearest;
+        }
+        double towards = side * Double.POSITIVE_INFINITY;
+        double other = single ? Math.nextAfter((float) nearest, towards) : Math.nextAfter(nearest, towards);
+        return switch (operator) {
+            case GREATER, LESS_OR_EQUAL -> Math.min(nearest, other);
+            case LESS, GREATER_OR_EQUAL -> Math.max(nearest, other);
+            case EQUAL, NOT_EQUAL ->
+                throw new BadRowException(
+                        "no " + type + " equals " + Lexer.show(literal.toString()) + ": the nearest is " + shortest);
+        };
     }
 
     /** Among whole numbers, {@code > 1.5} is {@code > 1} and {@code >= 1.5} is {@code >= 2}. Decimals are alike. */

@@ -14,6 +14,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FilterTest {
     private static final Schema SCHEMA = Schema.parse(
@@ -41,6 +42,13 @@ class FilterTest {
                     new UUID(-1, 0),
                     null)
             .addRow(Map.of())
+            .build();
+    private static final RowBatch FLOATS = RowBatch.builder(Schema.parse("f float, d double"))
+            .addRow(0f, 0.0)
+            .addRow(0.1f, 0.1)
+            .addRow(1f, 1.0)
+            .addRow(0x1p24f, 0x1p53)
+            .addRow(0x1p24f + 2, 0x1p53 + 2)
             .build();
 
     @ParameterizedTest
@@ -88,6 +96,39 @@ class FilterTest {
             """)
     void saysWhatIsWrongAndWhere(String filter, String message) {
         assertThatThrownBy(() -> Filter.parse(filter, SCHEMA)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            f < 16777217                          | [0, 1, 2, 3]
+            f >= 16777217                         | [4]
+            f >= '16777217'                       | [4]
+            f > 0.99999999                        | [2, 3, 4]
+            f <= 0.99999999                       | [0, 1]
+            f between 1.00000001 and 16777217.5   | [3]
+            f >= 1e-60                            | [1, 2, 3, 4]
+            f <= -1e-60                           | []
+            f <= 0.1                              | [0, 1]
+            f > 0.10                              | [2, 3, 4]
+            f = 0.10000000149011612               | [1]
+            f in (0.100000001490116119384765625)  | [1]
+            f in (-0.0, 16777216)                 | [0, 3]
+            f < 3.40282351e38                     | [0, 1, 2, 3, 4]
+            d < 9007199254740993                  | [0, 1, 2, 3]
+            d >= 9007199254740993                 | [4]
+            d > 0.99999999999999999999            | [2, 3, 4]
+            d < 1e-400                            | [0]
+            d <= 0.1                              | [0, 1]
+            """)
+    void aLiteralBetweenTwoFloatsIsTakenForNeither(String filter, String rows) {
+        assertThat(Arrays.toString(Filter.parse(filter, FLOATS.schema()).matchingRows(FLOATS)))
+                .isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"f = 16777217", "f != 1e-60", "f in (1, 0.99999999)", "d = 9007199254740993"})
+    void equalityWithSuchALiteralIsRefused(String filter) {
+        assertThatThrownBy(() -> Filter.parse(filter, FLOATS.schema())).hasMessageContaining("the nearest is");
     }
 
     @Test
