@@ -6,6 +6,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.lake.compat.DisputedPartitions;
@@ -14,6 +15,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.transforms.Transforms;
@@ -55,6 +57,43 @@ class FirstReleaseTest {
         table.maintain();
 
         assertOneOfTwoFilesHasNoPartition(table);
+    }
+
+    @Test
+    void evenIfTheTableIsPartitionedAnewFirst() {
+        TestTable table = withAWrappedPartition();
+
+        table.change(new DefinitionChange.PartitionBy(List.of("bucket(2, n)")));
+        table.maintain();
+
+        assertThat(table.stock().rows(Expressions.lessThan("n", 0))).hasSize(1);
+        assertOneOfTwoFilesHasNoPartition(table);
+    }
+
+    @Test
+    void aWiderDecimalDisputesMoreBucketsAndKeepsTheirRows() {
+        var table = new TestTable("d decimal(9,0)", "bucket(8, d)");
+        Object[] values = IntStream.range(1, 100).mapToObj(BigDecimal::new).toArray();
+        EarlierRelease.commitUnderPartition(table, merge(table, values), null);
+        table.maintain();
+
+        table.alter(table.schema().widen("d", Type.parse("decimal(18,0)")));
+
+        assertThat(table.rows()).hasSameSizeAs(values);
+        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
+    }
+
+    @Test
+    void aDeleteBeforeTheFirstRoundLeavesNoRowInAWrappedPartition() {
+        var table = new TestTable("n int", "truncate(10, n)");
+        EarlierRelease.commitUnderPartition(table, merge(table, Integer.MIN_VALUE, 1, 2), WRAPPED);
+
+        assertThat(table.delete("n = 1")).isOne();
+        table.maintain();
+
+        assertThat(table.stock().rows(Expressions.lessThan("n", 0))).hasSize(1);
+        table.alter(table.schema().widen("n", Type.LONG));
+        assertThat(table.rows()).hasSize(2);
     }
 
     @Test

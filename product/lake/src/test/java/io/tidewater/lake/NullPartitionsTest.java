@@ -32,6 +32,17 @@ class NullPartitionsTest {
         assertThat(table.rewrittenRows).isZero();
     }
 
+    @Test
+    void aDeleteThatComesBeforeThatCanSplitTheirFiles() {
+        Merge nulls = table.merge(0, 1, Rows.of(table.schema(), 3, id -> Arrays.asList(id, null)));
+        EarlierRelease.commitUnderPartition(table, nulls, null);
+
+        assertThat(table.delete("id = 1")).isOne();
+
+        assertThat(table.rows()).hasSize(2);
+        assertThat(table.stock().files()).map(DataFile::specId).containsOnly(DisputedPartitions.SPEC_ID);
+    }
+
     private Merge threeTiers() {
         return table.merge(0, 1, Rows.of(table.schema(), 3, id -> Arrays.asList(id, id == 0 ? null : id)));
     }

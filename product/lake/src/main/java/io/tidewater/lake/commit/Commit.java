@@ -167,10 +167,12 @@ public final class Commit {
         if (summary.isAppend()) {
             timeline = timeline.at(sequence);
         }
+        List<Manifest> before = manifests;
         manifests = new ArrayList<>(kept);
         for (Manifest manifest : added) {
             manifests.add(manifest.addedBy(id, sequence));
         }
+        CommitChecks.requireAddsUp(table.name(), before, manifests, summary);
         // Oldest rows first, which is the order in which a scan returns them.
         manifests.sort(Comparator.comparingLong(Manifest::minSequenceNumber));
         Upload list = CheckedKeys.name(
@@ -213,16 +215,17 @@ public final class Commit {
      */
     public Version finish(boolean untidy) {
         boolean outdated = StaleManifests.anyAmong(manifests, table);
-        boolean wantsMaintenance = untidy || outdated;
+        boolean wantsMaintenance = untidy || outdated || History.isBulky(snapshots);
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(
                 RawBytes.prefixed(keyPrefix, swellingBytes()) + VersionNames.stemOf(outdated),
                 ".metadata.json",
-                parent.next(table, snapshots, manifests, timestampMillis)
-                        .with(location, properties)
-                        .at(timeline.position(table))
-                        .toJson());
+                CommitChecks.readableJson(
+                        table.name(),
+                        parent.next(table, snapshots, manifests, timestampMillis)
+                                .with(location, properties)
+                                .at(timeline.position(table))));
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
         BaseTable base = snapshots.isEmpty()

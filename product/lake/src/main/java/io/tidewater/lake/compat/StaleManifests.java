@@ -2,7 +2,6 @@ package io.tidewater.lake.compat;
 
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.ManifestFile;
@@ -18,13 +17,6 @@ public final class StaleManifests {
     public static boolean anyAmong(List<? extends ManifestFile> manifests, TableDefinition table) {
         return !among(manifests, table).isEmpty()
                 || !withOutdatedFiles(manifests, table).isEmpty();
-    }
-
-    /** Whether it may list files under a partition that they must be listed without. */
-    public static boolean mayListDisputed(ManifestFile manifest) {
-        return DisputedPartitions.listsNull(manifest)
-                || (schemaIdOf(manifest) == FileSchemas.UNNAMED
-                        && !manifest.partitions().isEmpty());
     }
 
     /** The schema that it was written in, which its name says so that maintenance need not read it. */
@@ -72,9 +64,10 @@ public final class StaleManifests {
                 * Math.max(0, ListedStatistics.mostAddedBytes(table.schema()) - had);
     }
 
+    /** The releases that named no schema could not partition a table anew. */
     private static boolean isTruncated(TableDefinition table) {
-        return table.partitionBy().stream()
-                .anyMatch(term -> term.toLowerCase(Locale.ROOT).contains("truncate"));
+        return table.partitionings().getFirst().terms().stream()
+                .anyMatch(term -> term.transform().startsWith("truncate"));
     }
 
     private static boolean hasDecimals(TableDefinition table) {

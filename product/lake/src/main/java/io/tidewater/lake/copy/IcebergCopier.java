@@ -1,5 +1,7 @@
 package io.tidewater.lake.copy;
 
+import static io.tidewater.lake.object.LakeStore.keyIn;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -9,9 +11,9 @@ import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.port.BaseCopier;
 import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.lake.commit.CommitChecks;
 import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.AvroFiles;
 import io.tidewater.lake.iceberg.Manifest;
@@ -69,7 +71,7 @@ public final class IcebergCopier implements BaseCopier {
                 .thenCompose(metadata -> manifestsOf(metadata, origin)
                         .thenCompose(manifests -> LakeStore.inTurns(
                                 manifests,
-                                manifest -> origin.fetch(keyOf(manifest.path()))
+                                manifest -> origin.fetch(keyIn(manifest.path()))
                                         .thenApplyAsync(bytes -> filesIn(manifest, bytes), executor)))
                         .thenApply(files -> outline(metadataKey, metadata, files)));
     }
@@ -79,7 +81,7 @@ public final class IcebergCopier implements BaseCopier {
         return new Outline(
                 current == null
                         ? new BaseTable(key, null, null, true)
-                        : new BaseTable(key, keyOf(current.manifestList()), current.snapshotId(), true),
+                        : new BaseTable(key, keyIn(current.manifestList()), current.snapshotId(), true),
                 metadata.lastSequenceNumber(),
                 Metadata.positionIn(metadata.properties()),
                 Summary.of(current).totalGenerations(),
@@ -123,17 +125,13 @@ public final class IcebergCopier implements BaseCopier {
         Snapshot current = metadata.currentSnapshot();
         return current == null
                 ? Futures.completed(List.of())
-                : origin.fetch(keyOf(current.manifestList())).thenApplyAsync(ManifestLists::read, executor);
+                : origin.fetch(keyIn(current.manifestList())).thenApplyAsync(ManifestLists::read, executor);
     }
 
     private static List<File> filesIn(Manifest manifest, byte[] bytes) {
         return Manifests.parseLocations(manifest, bytes).withoutStatistics().stream()
-                .map(file -> new File(keyOf(file.location()), file.recordCount(), file.fileSizeInBytes()))
+                .map(file -> new File(keyIn(file.location()), file.recordCount(), file.fileSizeInBytes()))
                 .toList();
-    }
-
-    private static String keyOf(String location) {
-        return location.substring(Math.max(0, location.lastIndexOf(Keys.UPLOADS)));
     }
 
     /** One version on its way. */
@@ -156,7 +154,7 @@ public final class IcebergCopier implements BaseCopier {
 
         /** Nothing if none of the manifest's files is left. */
         CompletableFuture<Optional<Relisted>> relist(Manifest manifest) {
-            return origin.fetch(keyOf(manifest.path()))
+            return origin.fetch(keyIn(manifest.path()))
                     .handleAsync(
                             (bytes, failure) -> {
                                 if (failure != null) {
@@ -183,7 +181,7 @@ public final class IcebergCopier implements BaseCopier {
                 return Futures.completed(Optional.empty());
             }
             var kept = new HashSet<>(files.stream().map(File::key).toList());
-            Upload upload = rename(keyOf(old.path()), AvroFiles.edit(bytes, entry -> adopt(entry, old, kept)));
+            Upload upload = rename(keyIn(old.path()), AvroFiles.edit(bytes, entry -> adopt(entry, old, kept)));
             var manifest = new Manifest(
                     target.locationOf(upload.key()),
                     upload.bytes().length,
@@ -204,7 +202,7 @@ public final class IcebergCopier implements BaseCopier {
         /** Makes the entry one of the new snapshot's, with the sequence numbers that it had inherited spelt out. */
         private boolean adopt(GenericRecord entry, Manifest manifest, Set<String> kept) {
             var file = (GenericRecord) entry.get("data_file");
-            String key = keyOf(file.get("file_path").toString());
+            String key = keyIn(file.get("file_path").toString());
             if ((int) entry.get("status") == Status.DELETED.code() || !kept.contains(key)) {
                 return false;
             }
@@ -220,7 +218,7 @@ public final class IcebergCopier implements BaseCopier {
         CompletableFuture<BaseTable> finish(TableDefinition table, List<Relisted> relisted) {
             List<Manifest> manifests = relisted.stream().map(Relisted::manifest).toList();
             Upload list = rename(
-                    keyOf(last.manifestList()),
+                    keyIn(last.manifestList()),
                     ManifestLists.write(snapshotId, null, last.sequenceNumber(), manifests));
             String listLocation = target.locationOf(list.key());
             var first = new Snapshot(
@@ -237,12 +235,13 @@ public final class IcebergCopier implements BaseCopier {
             Timeline timeline = base.numbered(last.sequenceNumber());
             Upload version = rename(
                     base.metadataKey(),
-                    metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())
-                            .with(
-                                    listLocation.substring(0, listLocation.lastIndexOf('/')),
-                                    SegmentRef.listedIn(metadata, List.of()))
-                            .at(timeline.position(table))
-                            .toJson());
+                    CommitChecks.readableJson(
+                            table.name(),
+                            metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())
+                                    .with(
+                                            listLocation.substring(0, listLocation.lastIndexOf('/')),
+                                            SegmentRef.listedIn(metadata, List.of()))
+                                    .at(timeline.position(table))));
             boolean wantsMaintenance = base.wantsMaintenance() || table.schemaId() > metadata.currentSchemaId();
             return Futures.allOf(store(list), store(version))
                     .thenApply(_ -> new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance, timeline));

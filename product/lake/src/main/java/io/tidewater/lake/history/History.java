@@ -34,6 +34,9 @@ public final class History {
     private static final int SMALLEST_SEGMENT = 8;
     private static final int LARGEST_SEGMENT = 2048;
 
+    /** The keys of about 12,000 files. */
+    private static final int BULKY_CHARACTERS = 1 << 20;
+
     /** A segment expires whole, so it spans no more than this fraction of the time, unless one round filled it. */
     private static final int SPAN_DIVISOR = 8;
 
@@ -62,6 +65,15 @@ public final class History {
     /** Whether rounds are so rare that one is worth having only to expire snapshots. */
     public boolean isOverdue(Metadata table, long nowMillis) {
         return secondReplacedAt(datedSegmentsOf(table), table.snapshots()) <= nowMillis - 2 * keepMillis;
+    }
+
+    /** Whether these snapshots, which every commit writes again, name so many replaced keys that they should go to a segment now. */
+    public static boolean isBulky(List<Snapshot> line) {
+        return line.stream()
+                        .limit(Math.max(0, line.size() - LEFT_IN_FILE))
+                        .mapToLong(snapshot -> Summary.of(snapshot).replacedCharacters())
+                        .sum()
+                > BULKY_CHARACTERS;
     }
 
     public Duration purgeDelay() {
@@ -100,8 +112,9 @@ public final class History {
         long firstReplacedAt = replacedAt(line, 0);
         int movable = line.size() - LEFT_IN_FILE;
         long firstInFile = line.isEmpty() ? 0 : line.getFirst().sequenceNumber();
-        int moved =
-                movable < SMALLEST_SEGMENT ? 0 : (int) Math.min(movable, pending.nextAfter(firstInFile) - firstInFile);
+        int moved = movable < SMALLEST_SEGMENT && !isBulky(line)
+                ? 0
+                : (int) Math.min(movable, pending.nextAfter(firstInFile) - firstInFile);
         List<SegmentRef> joined = moved == 0
                 ? List.of()
                 : takeJoinable(

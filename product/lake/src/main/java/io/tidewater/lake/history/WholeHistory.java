@@ -9,6 +9,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.store.MissingObjectException;
 import java.io.ByteArrayOutputStream;
@@ -80,7 +81,8 @@ public final class WholeHistory {
         if (table.snapshots().isEmpty()) {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
-        Run newest = Run.of(table.snapshots());
+        Run newest =
+                Run.of(table.snapshots().stream().map(WholeHistory::parseable).toList());
         return Futures.all(SegmentRef.allIn(table).stream()
                         .map(segment -> fetch(segment, lost))
                         .toList())
@@ -96,6 +98,11 @@ public final class WholeHistory {
                                     ? List.of(Run.of(List.of(table.snapshots().getLast())))
                                     : runs);
                 });
+    }
+
+    private static Snapshot parseable(Snapshot snapshot) {
+        Summary summary = Summary.of(snapshot);
+        return summary.replacedCharacters() > Metadata.LONGEST_STRING ? snapshot.with(summary.shortened()) : snapshot;
     }
 
     private static Metadata asServed(Metadata table) {

@@ -3,6 +3,8 @@ package io.tidewater.lake.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -56,13 +58,22 @@ public record Metadata(
         List<Snapshot> snapshots,
         List<LogEntry> snapshotLog,
         List<JsonNode> metadataLog) {
+    /** What Iceberg's Java library and earlier releases can parse. */
+    public static final int LONGEST_STRING = 20_000_000;
+
     /** The property that holds the version's position. Formats 1 and 2 have none. */
     private static final String POSITION = "tidewater.position";
 
     private static final int FORMAT_VERSION = 2;
     private static final long NO_SNAPSHOT = -1;
     static final int FIRST_PARTITION_FIELD_ID = 1000;
-    private static final ObjectMapper JSON = JsonMapper.builder()
+
+    /** It reads strings of any length, since release 0.3 wrote some that are longer than they should be. */
+    private static final ObjectMapper JSON = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .build())
+                    .build())
             .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
             .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null))
             .build();

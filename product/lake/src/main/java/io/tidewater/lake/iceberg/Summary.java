@@ -183,6 +183,10 @@ public record Summary(Map<String, String> entries) {
         return number("added-records") - number("deleted-records");
     }
 
+    public long netAddedFiles() {
+        return number("added-data-files") - number("deleted-data-files");
+    }
+
     /** A staged batch makes files as a merge does, and counts as one. */
     public int addedMerges() {
         return list(GENERATIONS).size() + (int) number(STAGED_BATCHES);
@@ -207,6 +211,10 @@ public record Summary(Map<String, String> entries) {
 
     public List<String> replacedKeys() {
         return list(REPLACED);
+    }
+
+    public int replacedCharacters() {
+        return entries.getOrDefault(REPLACED, "").length();
     }
 
     private long number(String name) {

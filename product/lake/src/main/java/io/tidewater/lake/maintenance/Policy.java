@@ -98,6 +98,12 @@ public final class Policy {
         return wanted.subList(0, countWithin(RELISTED_BYTES, table, wanted));
     }
 
+    /** The stale manifests that one round has room for. */
+    static List<Manifest> staleToRelist(TableDefinition table, List<Manifest> all) {
+        List<Manifest> stale = StaleManifests.among(all, table);
+        return stale.subList(0, countWithin(RELISTED_BYTES, table, stale));
+    }
+
     /** How many of these to read at once. */
     static int countToRead(TableDefinition table, List<Manifest> manifests) {
         return countWithin(WORKING_MANIFEST_BYTES, table, manifests);

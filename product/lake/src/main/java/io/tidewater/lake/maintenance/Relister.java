@@ -7,7 +7,6 @@ import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
-import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import io.tidewater.lake.iceberg.ManifestEntry;
@@ -98,12 +97,8 @@ final class Relister {
                                         == disputed)
                         .iterator(),
                 file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
-        CompletableFuture<Void> others =
-                store(entries.apply(false), sources.getFirst().partitionSpecId(), sources);
-        return sources.stream().anyMatch(StaleManifests::mayListDisputed)
-                ? others.thenComposeAsync(
-                        _ -> store(entries.apply(true), DisputedPartitions.SPEC_ID, sources), executor)
-                : others;
+        return store(entries.apply(false), sources.getFirst().partitionSpecId(), sources)
+                .thenComposeAsync(_ -> store(entries.apply(true), DisputedPartitions.SPEC_ID, sources), executor);
     }
 
     private CompletableFuture<Void> store(Iterator<ManifestEntry> entries, int specId, List<Manifest> sources) {

@@ -1,5 +1,7 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
@@ -24,10 +26,12 @@ import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -44,12 +48,15 @@ public final class Sifter {
     private static final long ROUND_MANIFEST_BYTES = 16 << 20;
     private static final int ROUND_FILES = 1024;
 
+    /** A snapshot names the files that it drops in one string, which also needs room for their manifests. */
+    private static final int DROPPED_KEY_CHARACTERS = Metadata.LONGEST_STRING / 20 * 19;
+
     /** How far a round goes. */
     public enum Reach {
         /** Splits some files, and leaves the doomed ones listed. */
         SPLIT_SOME,
         DROP_SOME,
-        /** For a commit's own turn. */
+        /** For a commit's own turn, once rounds that split have found no more to do. */
         DROP_ALL
     }
 
@@ -68,12 +75,14 @@ public final class Sifter {
     private final LakeStore store;
     private final Manifests manifests;
     private final History history;
+    private final Rewriter relister;
     private final Executor executor;
 
     public Sifter(LakeStore store, Manifests manifests, History history, Executor executor) {
         this.store = store;
         this.manifests = manifests;
         this.history = history;
+        this.relister = new Rewriter(store, manifests, history, executor);
         this.executor = executor;
     }
 
@@ -91,6 +100,13 @@ public final class Sifter {
                 .thenComposeAsync(
                         _ -> {
                             removal.requireColumnsOf(table);
+                            // Only its name shows that a manifest is stale, and sifting would give its files a new one.
+                            List<Manifest> stale = Policy.staleToRelist(table, base.manifests());
+                            if (!stale.isEmpty() && reach != Reach.DROP_ALL) {
+                                return relister.relist(
+                                                table, specs, base.parseMetadata(), stale, keyPrefix, nowMillis, sink)
+                                        .thenApply(relisted -> new PreparedRemoval(relisted, List.of()));
+                            }
                             return new Round(
                                             table,
                                             specs,
@@ -144,6 +160,7 @@ public final class Sifter {
         private Amount added = Amount.NONE;
         private Amount spent = Amount.NONE;
         private long manifestBytes;
+        private long droppedKeyCharacters;
         private int batches;
         private boolean more;
 
@@ -305,8 +322,8 @@ public final class Sifter {
                 manifestBytes += Policy.bytesOf(table, fetched.manifests());
 
                 Map<String, Long> addedBy = fetched.snapshotIdsByLocation();
-                Predicate<DataFile> leaves =
-                        file -> splitting.wasSplit(file) || (reach != Reach.SPLIT_SOME && splitting.isDoomed(file));
+                Set<String> going = reach == Reach.SPLIT_SOME ? Set.of() : doomedThatFit();
+                Predicate<DataFile> leaves = file -> splitting.wasSplit(file) || going.contains(file.location());
                 var uploads = new ArrayList<Lake.Upload>();
                 int oldestSchema = FileSchemas.oldestOf(
                                 fetched.manifests().stream().map(Manifest::path))
@@ -333,6 +350,25 @@ public final class Sifter {
                     spent = spent.plus(new Amount(dropped.size(), 0, 0));
                 }
                 return sink.store(uploads);
+            }
+
+            /** The others stay listed for the next round, but a replacement has only this one. */
+            private Set<String> doomedThatFit() {
+                var fitting = new HashSet<String>();
+                for (String location : splitting.doomedLocations()) {
+                    droppedKeyCharacters += LakeStore.keyIn(location).length() + 1;
+                    if (droppedKeyCharacters <= DROPPED_KEY_CHARACTERS) {
+                        fitting.add(location);
+                    } else if (reach == Reach.DROP_ALL) {
+                        throw new TidewaterException(
+                                ErrorCode.LIMIT_EXCEEDED,
+                                "one commit can replace about 200,000 data files, and more of " + table.name()
+                                        + " pass the filter, so nothing was committed. Replace fewer rows at a time");
+                    } else {
+                        more = true;
+                    }
+                }
+                return fitting;
             }
 
             private ManifestEntry entryOf(DataFile file, Map<String, Long> addedBy) {

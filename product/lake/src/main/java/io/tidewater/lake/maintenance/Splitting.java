@@ -161,9 +161,9 @@ final class Splitting {
         return !split.isEmpty();
     }
 
-    /** Of a file that it was given, or once it has finished of one that it made. */
-    boolean isDoomed(DataFile file) {
-        return whollyDoomed.contains(file.location());
+    /** Among the files that it was given, and once it has finished among those that it made. */
+    Set<String> doomedLocations() {
+        return whollyDoomed;
     }
 
     boolean hasDoomedAny() {

@@ -82,12 +82,17 @@ public final class LakeStore {
 
     /** The inverse of {@link #locationOf}. It asks the store, which may stripe its keys over several buckets. */
     public String keyOf(String location) {
-        String key = location.substring(Math.max(0, location.lastIndexOf(Keys.UPLOADS)));
+        String key = keyIn(location);
         if (store.locationOf(key).equals(location)) {
             return key;
         }
         throw new TidewaterException(
                 ErrorCode.CORRUPT,
                 "Iceberg metadata names " + location + ", which is outside this store. Was the bucket moved?");
+    }
+
+    /** The same for a location in any store. */
+    public static String keyIn(String location) {
+        return location.substring(Math.max(0, location.lastIndexOf(Keys.UPLOADS)));
     }
 }

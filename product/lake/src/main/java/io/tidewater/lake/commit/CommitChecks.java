@@ -1,0 +1,75 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
+import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.Metadata;
+import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.object.LakeStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * What must hold of a version before it is published. A defect that fails a check stops one table's commits, where it would
+ * have lost rows. Only what a commit changes is judged, so a table that is already damaged can go on. Pure.
+ */
+public final class CommitChecks {
+    private CommitChecks() {}
+
+    /** A summary says what its writer meant to do, and manifests count the entries that were really written. */
+    static void requireAddsUp(TableName table, List<Manifest> before, List<Manifest> after, Summary summary) {
+        long rows = sum(after, Manifest::rows) - sum(before, Manifest::rows);
+        long files = sum(after, Manifest::files) - sum(before, Manifest::files);
+        if (rows != summary.netAddedRows() || files != summary.netAddedFiles()) {
+            throw refusal(
+                    table,
+                    "it should change by %d rows and %d files, but its manifests change by %d and %d"
+                            .formatted(summary.netAddedRows(), summary.netAddedFiles(), rows, files));
+        }
+        if ((rows > 0 && !summary.isAppend()) || (rows < 0 && !summary.isDelete())) {
+            throw refusal(table, "its rows change by " + rows + ", which its kind of snapshot does not allow");
+        }
+        var listed = new HashSet<String>();
+        for (Manifest manifest : after) {
+            if (!listed.add(LakeStore.keyIn(manifest.path()))) {
+                throw refusal(table, "it lists " + manifest.path() + " twice");
+            }
+        }
+        if (summary.replacedKeys().stream().anyMatch(listed::contains)) {
+            throw refusal(table, "it lists a manifest that would be deleted when its parent expires");
+        }
+        requireShort(table, summary.entries());
+    }
+
+    /** The metadata as it is stored, once that has been read back. */
+    public static byte[] readableJson(TableName table, Metadata metadata) {
+        requireShort(table, metadata.properties());
+        byte[] json = metadata.toJson();
+        try {
+            Metadata.parse("it", json);
+        } catch (TidewaterException e) {
+            throw refusal(table, "its metadata cannot be read back: " + e.getCause());
+        }
+        return json;
+    }
+
+    private static void requireShort(TableName table, Map<String, String> values) {
+        values.forEach((name, value) -> {
+            if (value.length() > Metadata.LONGEST_STRING) {
+                throw refusal(table, "its " + name + " has more characters than readers take");
+            }
+        });
+    }
+
+    private static long sum(List<Manifest> manifests, ToLongFunction<Manifest> count) {
+        return manifests.stream().mapToLong(count).sum();
+    }
+
+    private static TidewaterException refusal(TableName table, String reason) {
+        return new TidewaterException(
+                ErrorCode.INTERNAL, "a version of " + table + " was not published, because " + reason);
+    }
+}
