@@ -1,5 +1,6 @@
 """A load takes the files and values that were meant, or names the cause before it sends a row."""
 
+import gzip
 import json
 import subprocess
 from collections.abc import Iterator
@@ -295,3 +296,22 @@ def test_a_stray_copy_beside_its_file_is_refused(cluster: Cluster, suffix: str) 
     for arguments in (["out"], ["out/*"], as_a_shell_expands("out/*")):
         assert f"out/x.parquet{suffix} may be a copy of out/x.parquet" in refusal(cluster, *arguments)
     assert load(cluster, "out/*.parquet") == load(cluster, f"out/x.parquet{suffix}") == [(1, None)]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [("x.csv", "x.csv.gz"), ("x.csv.GZ", "x.csv.bak"), ("x.csv", "x.csv.gz.tmp"), ("x.csv", "x (1).csv")],
+    ids="+".join,
+)
+def test_two_forms_of_one_file_are_refused(cluster: Cluster, names: tuple[str, str]) -> None:
+    for name in names:
+        place(f"out/{name}").write_bytes(gzip.compress(b"id\n1\n") if ".gz" in name.lower() else b"id\n1\n")
+
+    assert "may be a copy of" in refusal(cluster, "out", "--format", "csv")
+    assert "may be a copy of" in refusal(cluster, f"./out/{names[0]}", f"out/{names[1]}", "--format", "csv")
+
+
+def test_numbered_files_with_rows_of_their_own_are_loaded(cluster: Cluster) -> None:
+    for number, name in enumerate(["x.csv", "x (1).csv", "x.csv.1"]):
+        save(f"out/{name}", number)
+    assert load(cluster, "out", "--format", "csv") == [(0, None), (1, None), (2, None)]

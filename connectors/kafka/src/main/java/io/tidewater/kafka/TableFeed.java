@@ -121,7 +121,9 @@ final class TableFeed {
         finishRefit();
         cut(builder.build());
         while (!unsent.isEmpty()) {
-            writer.append(unsent.get(0).rows(), Long.toString(unsent.get(0).cursor()));
+            writer.append(
+                    unsent.get(0).rows().movedTo(writer.table()),
+                    Long.toString(unsent.get(0).cursor()));
             unsent.remove(0);
         }
         return writer.flush();

@@ -1,7 +1,11 @@
 package io.tidewater.api.rows;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -153,12 +157,34 @@ public final class RowBatch {
      * writer sends that, since only the table's owner knows whether a column has been widened.
      */
     public RowBatch unrounded() {
-        if (!hasRounded(columns)) {
+        return hasRounded(columns) ? asGivenIn(schema.withDoubles()) : this;
+    }
+
+    /**
+     * Rows that a writer built in one of a table's schemas, as they would be stored in its newest. Like a node, it rounds
+     * nothing that a widened column holds, and refuses rows of a dropped column whose name another has taken.
+     */
+    public RowBatch movedTo(TableDefinition table) {
+        int own = table.schemas().lastIndexOf(schema);
+        if (own < 0) {
+            throw new IllegalArgumentException(table.name() + " never had the columns (" + schema + ")");
+        }
+        if (own == table.schemaId()) {
             return this;
         }
-        Schema wide = schema.withDoubles();
+        table.history().replacedName(own).ifPresent(name -> {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT,
+                    "column " + Lexer.show(name) + " of " + table.name()
+                            + " was dropped after these rows were made, and another column now has its name");
+        });
+        return asGivenIn(table.schema());
+    }
+
+    /** As {@link #project}, but a float that becomes a double gets back the digits that it was given with. */
+    RowBatch asGivenIn(Schema later) {
         return new RowBatch(
-                wide, rowCount, Projection.AS_GIVEN.apply(schema.fields(), columns, wide.fields(), rowCount));
+                later, rowCount, Projection.AS_GIVEN.apply(schema.fields(), columns, later.fields(), rowCount));
     }
 
     private static boolean hasRounded(List<Column> columns) {

@@ -76,7 +76,7 @@ public final class RowBatchBuilder {
 
     /** A builder of a later schema, which takes over the rows so far. */
     public RowBatchBuilder movedTo(Schema later) {
-        RowBatch soFar = build().project(later);
+        RowBatch soFar = build().asGivenIn(later);
         var next = new RowBatchBuilder(later, soFar.rowCount());
         next.appendRange(soFar, 0, soFar.rowCount());
         return next;

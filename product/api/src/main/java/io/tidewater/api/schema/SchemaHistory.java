@@ -116,6 +116,14 @@ public record SchemaHistory(List<Schema> schemas) {
         return movedName(schemaId, id -> true);
     }
 
+    /** Of the current top-level columns, the one that last had this name. */
+    public Optional<Field> columnOnceCalled(String name) {
+        return schemas.stream()
+                .filter(then -> then.indexOf(name) >= 0)
+                .flatMap(then -> current().findField(then.field(name).id()).stream())
+                .reduce((earlier, later) -> later);
+    }
+
     /** The current schema with whichever of a writer's columns it lacks. A former name is refused, since no writer may undo a change. */
     public Schema with(Schema brought) {
         return new Schema(joined(TOP, current().fields(), brought.fields(), Schema.idsAfter(highestId())));
@@ -207,7 +215,7 @@ public record SchemaHistory(List<Schema> schemas) {
         }
     }
 
-    private Schema current() {
+    public Schema current() {
         return schemas.get(schemas.size() - 1);
     }
 

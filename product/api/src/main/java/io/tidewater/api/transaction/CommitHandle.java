@@ -7,9 +7,7 @@ import java.util.regex.Pattern;
 
 /** The right to make one commit, for a job that keeps no client between opening a transaction and committing it. */
 public record CommitHandle(String tableId, long token, long number) {
-    /** One from the HTTP API may end with a schema, which only that API goes by. */
-    private static final Pattern TEXT =
-            Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})\\.([0-9]{1,18})(?:\\.s[0-9]+)?");
+    private static final Pattern TEXT = Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})\\.([0-9]{1,18})");
 
     public static CommitHandle parse(String text) {
         Matcher fields = TEXT.matcher(text);

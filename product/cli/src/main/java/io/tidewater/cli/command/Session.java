@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -82,6 +83,10 @@ public final class Session implements AutoCloseable {
 
     public Deletes deletes() {
         return client.async().deletes();
+    }
+
+    public TableDefinition describe(TableName table) {
+        return await(table, tables().describe(table)).definition();
     }
 
     public long count(TableName table, String where) {

@@ -90,7 +90,7 @@ public final class AppendCommand extends ClientAction {
             var notes = new Notes(terminal);
             List<Input> inputs = Input.allOf(files, inputFlags, terminal, notes);
 
-            TableDefinition definition = GainedColumns.of(table, inputs, session, notes);
+            TableDefinition definition = GainedColumns.of(session.describe(table), inputs, session, notes);
             notes.ofIdleFolders(inputs, definition.schema());
 
             var run = new Run(definition, name, session, terminal, lastWord);
@@ -155,7 +155,7 @@ public final class AppendCommand extends ClientAction {
         }
 
         Result appendFiles(List<Input> inputs, KeptBatches kept, Notes notes) throws IOException {
-            var load = new Load(inputs, inputFlags.rowWords(), definition.schema(), kept, terminal);
+            var load = new Load(inputs, inputFlags.rowWords(), definition, kept, terminal);
             notes.ofValuesGiven(inputs);
             if (stream == null && load.hasSeveralBatches()) {
                 terminal.note("If this is killed, add --stream " + name + " to resume.");
@@ -200,7 +200,7 @@ public final class AppendCommand extends ClientAction {
                 }
                 return "No rows went in.";
             });
-            long rows = load.send(out.schema(), out::appendEncoded);
+            long rows = load.send(out.table(), out::appendEncoded);
             lastWord.set(() -> "Every row went in, or none. They did if `"
                     + cluster.commandLine("transaction", "open", table, name) + "` shows a commit.");
             session.await(out.commit(fingerprint));
@@ -212,7 +212,7 @@ public final class AppendCommand extends ClientAction {
             StreamWriter writer = open();
             lastWord.set(() -> endOfPipe(writer));
             try {
-                input.read(writer.schema(), 0, sender(writer, null, 0));
+                input.read(writer.table(), 0, sender(writer, null, 0));
             } finally {
                 // Whatever stopped the input, the batches before it are seen through.
                 session.await(writer.close().exceptionally(_ -> null));

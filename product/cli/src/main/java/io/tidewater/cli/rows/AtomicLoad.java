@@ -2,7 +2,6 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.table.TableName;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
@@ -17,14 +16,14 @@ import java.util.function.BiFunction;
 /** Files whose rows go into one commit. They are read once, since a bad row found midway leaves nothing stored. */
 record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal terminal) {
     /** The definition to load in. */
-    TableDefinition prepare(TableName name) throws IOException {
-        TableDefinition table = GainedColumns.of(name, inputs, session, notes);
+    TableDefinition prepare(TableDefinition known) throws IOException {
+        TableDefinition table = GainedColumns.of(known, inputs, session, notes);
         notes.ofIdleFolders(inputs, table.schema());
         return table;
     }
 
     /** Gives every row to a transaction or a part, and returns their count. */
-    long send(Schema table, BiFunction<Schema, byte[], CompletableFuture<Void>> writer) throws IOException {
+    long send(TableDefinition table, BiFunction<Schema, byte[], CompletableFuture<Void>> writer) throws IOException {
         var bar = new ProgressBar(terminal, "Staging", 0);
         var rows = new AtomicLong();
         for (Input input : inputs) {

@@ -13,12 +13,12 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,9 +32,14 @@ final class FileList {
     /** Where Hadoop and Spark keep the output of attempts that have not been committed. */
     private static final String UNFINISHED = "_temporary";
 
-    /** What copiers, downloaders and editors add to the name of a file for their own copy of it. */
+    /** What copiers, compressors, downloaders and editors add to the name of a file for their own copy of it. */
     private static final Pattern COPY = Pattern.compile(
-            "(.+?)(\\.(_COPYING_|tmp|temp|part|partial|filepart|crdownload|inprogress|bak|orig)|~)",
+            "(?<=.)(\\.(_COPYING_|tmp|temp|part|partial|filepart|crdownload|inprogress|bak|orig|gz|gzip)|~)+$",
+            Pattern.CASE_INSENSITIVE);
+
+    /** What they add where a name is taken, as in {@code x (1).csv}. Such a file may as well be the next of a series. */
+    private static final Pattern NUMBERING = Pattern.compile(
+            "( ?\\((\\d+|copy)\\)|( -)? copy( \\d+)?)+(?=\\.|$)|(?<=\\.\\p{Alpha}{2,8})\\.(\\d+|old)$",
             Pattern.CASE_INSENSITIVE);
 
     private static final int MOST_NAMED = 5;
@@ -83,15 +88,31 @@ final class FileList {
     }
 
     /** Either may be the newer, so neither is left out. */
-    private static void refuseStrayCopies(List<Path> files) {
-        Set<Path> all = new HashSet<>(files);
-        for (Path file : files) {
-            Matcher copy = COPY.matcher(String.valueOf(file.getFileName()));
-            if (copy.matches() && all.contains(file.resolveSibling(copy.group(1)))) {
-                throw refusal(file + " may be a copy of " + file.resolveSibling(copy.group(1))
-                        + ", whose rows would count twice. Remove one, or give a glob that leaves it out.");
+    private static void refuseStrayCopies(List<Path> files) throws IOException {
+        var byOriginal = new LinkedHashMap<Path, Path>();
+        for (Path file : files.stream().sorted().toList()) {
+            Path other = byOriginal.putIfAbsent(without(COPY, file), file);
+            if (other != null) {
+                throw mayBeACopy(file, other);
             }
         }
+        for (var each : byOriginal.entrySet()) {
+            Path file = each.getValue();
+            Path other = byOriginal.getOrDefault(without(NUMBERING, each.getKey()), file);
+            if (!other.equals(file) && Files.size(file) > 0 && Files.mismatch(file, other) < 0) {
+                throw mayBeACopy(file, other);
+            }
+        }
+    }
+
+    private static Path without(Pattern addition, Path file) {
+        String name = addition.matcher(String.valueOf(file.getFileName())).replaceFirst("");
+        return file.toAbsolutePath().normalize().resolveSibling(name);
+    }
+
+    private static TidewaterException mayBeACopy(Path file, Path other) {
+        return refusal(file + " may be a copy of " + other
+                + ", whose rows would count twice. Remove one, or give a glob that leaves it out.");
     }
 
     /** The folder of a job that has committed nothing yet gives only this to a shell's {@code folder/*}. */

@@ -3,7 +3,6 @@ package io.tidewater.cli.rows;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.command.Session;
@@ -15,9 +14,8 @@ final class GainedColumns {
     private GainedColumns() {}
 
     /** The definition to load in. Every row is checked first, so that files which will be refused add no column. */
-    static TableDefinition of(TableName name, List<Input> inputs, Session session, Notes notes) throws IOException {
-        TableDefinition table =
-                session.await(name, session.tables().describe(name)).definition();
+    static TableDefinition of(TableDefinition table, List<Input> inputs, Session session, Notes notes)
+            throws IOException {
         if (!table.rules().gainsColumns()) {
             return table;
         }
@@ -29,12 +27,12 @@ final class GainedColumns {
         if (brought == null) {
             return table;
         }
-        Schema wanted = table.history().with(brought);
+        TableDefinition wanted = table.withSchema(table.history().with(brought));
         for (Input input : inputs) {
             Load.read(input, inputs.size() == 1, wanted, 0, _ -> {});
         }
         Reply.Table gained = session.await(session.call(new Call.BringColumns(table, brought)));
-        notes.accept(name + " has gained " + brought);
+        notes.accept(table.name() + " has gained " + brought);
         return gained.definition();
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
@@ -169,13 +170,13 @@ public final class Input {
     }
 
     /** Passes on the rows after the first {@code skip}, as batches that a stream of the table will take. */
-    void read(Schema table, long skip, Consumer<Encoded> sink) throws IOException {
+    void read(TableDefinition table, long skip, Consumer<Encoded> sink) throws IOException {
         skippedRows = 0;
         try {
             if (hasNothing) {
                 throw new EmptyInputException("a column's name");
             }
-            read(table, new Reading(folders.defaultsFor(table), epochUnit, notes), skip, sink);
+            read(table.schema(), new Reading(folders.defaultsFor(table.history()), epochUnit, notes), skip, sink);
         } catch (EmptyInputException e) {
             if (isPart) {
                 notes.accept(name + " is empty");

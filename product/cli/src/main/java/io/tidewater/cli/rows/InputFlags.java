@@ -184,11 +184,11 @@ public final class InputFlags {
         return new ParameterException(command.commandLine(), message);
     }
 
-    private static Stream<String> flag(String flag, boolean given) {
+    static Stream<String> flag(String flag, boolean given) {
         return given ? Stream.of(flag) : Stream.of();
     }
 
-    private static Stream<String> wordsOf(String flag, @Nullable Object value) {
+    static Stream<String> wordsOf(String flag, @Nullable Object value) {
         return value == null ? Stream.of() : Stream.of(flag, value.toString().toLowerCase(Locale.ROOT));
     }
 }

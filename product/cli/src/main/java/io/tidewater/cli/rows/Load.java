@@ -2,7 +2,7 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 final class Load {
     private final List<Input> inputs;
     private final long[] rowCounts;
-    private final Schema table;
+    private final TableDefinition table;
     private final KeptBatches kept;
     private final String fingerprint;
     private final String fingerprintOfBytes;
@@ -28,7 +28,8 @@ final class Load {
     private long batches;
 
     /** @param flags those that change which rows a file stands for */
-    Load(List<Input> inputs, List<String> flags, Schema table, KeptBatches kept, Terminal terminal) throws IOException {
+    Load(List<Input> inputs, List<String> flags, TableDefinition table, KeptBatches kept, Terminal terminal)
+            throws IOException {
         this.inputs = inputs;
         this.table = table;
         this.kept = kept;
@@ -40,7 +41,7 @@ final class Load {
             Input input = inputs.get(i);
             ofBytes.add(input.pin().fingerprint());
             withFolders.add(ofBytes.getLast());
-            withFolders.addAll(input.folders().usedBy(table));
+            withFolders.addAll(input.folders().usedBy(table.schema()));
             long before = total;
             read(input, 0, batch -> {
                 kept.offer(batch);
@@ -116,7 +117,8 @@ final class Load {
     }
 
     /** A failure names the input, unless it is the only one. */
-    static void read(Input input, boolean alone, Schema table, long skip, Consumer<Encoded> sink) throws IOException {
+    static void read(Input input, boolean alone, TableDefinition table, long skip, Consumer<Encoded> sink)
+            throws IOException {
         try {
             input.read(table, skip, sink);
         } catch (TidewaterException e) {

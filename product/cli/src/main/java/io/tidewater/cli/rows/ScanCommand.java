@@ -2,6 +2,7 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
@@ -18,7 +19,9 @@ import io.tidewater.server.tables.PinnedVersions.Name;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,7 +62,8 @@ public final class ScanCommand extends ClientAction {
 
     @Option(
             names = "--include-replacements",
-            description = "With --since, also give rows that have replaced others, where it would fail.")
+            description =
+                    "With --since, also give rows that have replaced others, where it would fail. Use it with the pinned name that the failure gave.")
     private boolean includeReplacements;
 
     @Option(names = "--base-only", description = "Leave out rows that are not in the base table yet.")
@@ -115,6 +119,9 @@ public final class ScanCommand extends ClientAction {
                 ? session.await(table, session.checkpoints().checkpoint(table))
                 : null;
         String pin = receipt == null ? given.pin() : PinnedName.idOf(receipt);
+        if (receipt != null && includeReplacements) {
+            noteReplacements(receipt, session, terminal);
+        }
         try (var scan = pin == null
                 ? session.scans().read(table, request, opening -> session.await(table, opening))
                 : session.scans().read(table, pin, request, opening -> session.await(table, opening))) {
@@ -133,8 +140,41 @@ public final class ScanCommand extends ClientAction {
             }
         } catch (Terminal.Closed _) {
             // The reader has all the rows that it wants.
+        } catch (TidewaterException e) {
+            throw e.code() == ErrorCode.ROWS_REPLACED && receipt != null ? withWayOn(e, receipt) : e;
         }
         return Exit.DONE;
+    }
+
+    /** A second checkpoint could hold a replacement that the refusal does not name, so the next scan must take none. */
+    private TidewaterException withWayOn(TidewaterException replaced, Receipt receipt) {
+        var words = new ArrayList<Object>(List.of("scan", PinnedName.of(receipt), "--include-replacements"));
+        Stream.of(
+                        InputFlags.flag("--count", count),
+                        InputFlags.flag("--json", json()),
+                        InputFlags.wordsOf("--format", format),
+                        InputFlags.wordsOf("--since", since),
+                        Stream.ofNullable(columns).map(names -> "--columns=" + String.join(",", names)),
+                        Stream.ofNullable(where).map(filter -> "--where=" + filter))
+                .forEach(flag -> flag.forEach(words::add));
+        return new TidewaterException(
+                replaced.code(),
+                replaced.getMessage() + ". After that scan, go on from position " + receipt.position() + ". To run it: "
+                        + cluster.commandLine(words.toArray()),
+                replaced);
+    }
+
+    /** The receipt is new, so nobody has been told what was replaced up to it. */
+    private void noteReplacements(Receipt receipt, Session session, Terminal terminal) {
+        ScanRequest probe = ScanRequest.all().withSince(since).withLimit(0L);
+        try (var scan = session.scans().read(receipt.table(), PinnedName.idOf(receipt), probe, session::await)) {
+            scan.readAll();
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.ROWS_REPLACED) {
+                throw e;
+            }
+            terminal.note("note: " + e.getMessage() + ", as this one is.");
+        }
     }
 
     private Name parseName() {

@@ -2,12 +2,15 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.Filter;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
 import io.tidewater.api.transaction.CommitHandle;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.api.transaction.WriterHandle;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Consent;
 import io.tidewater.cli.command.Exit;
@@ -68,10 +71,12 @@ public final class TransactionCommand implements Group {
         protected Exit run(Session session, Terminal terminal) {
             TransactionWriter out =
                     session.await(of.table, session.transactions().open(of.table, of.name));
+            String handle =
+                    WriterHandle.of(out.handle().toString(), out.table()).toString();
             var text = new TextTable()
                     .row("HANDLE", "COMMITS", "CURSOR")
-                    .row(out.handle(), Units.number(out.commits()), Objects.toString(out.cursor(), "-"));
-            return report(terminal, new Opened(out.handle().toString(), out.commits(), out.cursor()), text.toString());
+                    .row(handle, Units.number(out.commits()), Objects.toString(out.cursor(), "-"));
+            return report(terminal, new Opened(handle, out.commits(), out.cursor()), text.toString());
         }
     }
 
@@ -94,9 +99,9 @@ public final class TransactionCommand implements Group {
         @Override
         protected Exit run(Session session, Terminal terminal) throws IOException {
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-            TableDefinition definition = load.prepare(table);
+            TableDefinition definition = load.prepare(session.describe(table));
             PartWriter out = session.transactions().stage(definition);
-            long rows = load.send(out.schema(), out::appendEncoded);
+            long rows = load.send(out.table(), out::appendEncoded);
             String part = session.await(out.finish()).toString();
             return report(terminal, new Staged(part, rows), part);
         }
@@ -153,28 +158,59 @@ public final class TransactionCommand implements Group {
                         ErrorCode.BAD_REQUEST,
                         "give either rows (files, - for standard input, or --part) or --no-rows to store only the cursor");
             }
-            var next = CommitHandle.parse(handle);
+            var given = WriterHandle.parse(handle);
+            var next = CommitHandle.parse(given.right());
             List<Part> staged = parts.stream().map(Part::parse).toList();
+            TableDefinition now = session.describe(of.table);
+            if (!now.id().equals(next.tableId())) {
+                throw new TidewaterException(
+                        ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + of.table);
+            }
+            WriterHandle writer = given.schemaId() == null ? withNewestNames(given, now) : given;
+            TableDefinition known = writer.view(now);
             if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
                 String deed = replace == null
                         ? "commit to " + of.table + ", and remove no row"
-                        : "replace " + Words.counted(session.count(of.table, replace), "row") + " of " + of.table;
+                        : "replace "
+                                + Words.counted(
+                                        session.count(of.table, Filter.renamed(replace, known.schema(), now.schema())),
+                                        "row")
+                                + " of " + of.table;
                 if (!consent.given(deed, terminal, json())) {
                     return Exit.DONE;
                 }
             }
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-            TableDefinition definition = load.prepare(of.table);
+            TableDefinition definition = load.prepare(known);
             TransactionWriter out = session.transactions().resume(definition, of.name, next);
-            long rows = load.send(out.schema(), out::appendEncoded);
+            long rows = load.send(out.table(), out::appendEncoded);
+            if (replace != null && !noRows && rows == 0 && staged.stream().allMatch(part -> part.batches() == 0)) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_ROWS,
+                        "the input has no rows, so this run replaced nothing. To remove the rows that pass the filter and store none, give --no-rows in its place");
+            }
             long number = session.await(out.commit(cursor, staged, replace));
             return report(
                     terminal,
-                    new Committed(out.handle().toString(), number, rows),
+                    new Committed(
+                            new WriterHandle(out.handle().toString(), writer.schemaId()).toString(), number, rows),
                     "Committed " + Words.counted(rows, "row")
                             + (staged.isEmpty() ? "" : " and " + Words.counted(staged.size(), "part")) + " to "
                             + of.table + ", as commit " + number + ".");
         }
+    }
+
+    /** For a handle that does not say when it was opened, which is safe only while each name has had one meaning. */
+    private static WriterHandle withNewestNames(WriterHandle handle, TableDefinition table) {
+        for (int id = 0; id < table.schemaId(); id++) {
+            table.history().movedName(id).ifPresent(name -> {
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "the name " + Lexer.show(name) + " has meant two columns of " + table.name()
+                                + ", and a handle from an earlier release does not say which: open the transaction again, and go by its cursor");
+            });
+        }
+        return WriterHandle.of(handle.right(), table);
     }
 
     private static AtomicLoad loadOf(List<Path> files, InputFlags flags, Session session, Terminal terminal)

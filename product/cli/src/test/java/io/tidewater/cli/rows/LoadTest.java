@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.cli.terminal.Terminal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,7 +47,9 @@ class LoadTest {
         }
 
         try (var kept = new KeptBatches(roomMib << 20)) {
-            var load = new Load(inputs, List.of(), Schema.parse("id long, text string"), kept, QUIET);
+            var table = new TableDefinition(
+                    TableName.parse("a.b"), "id", 1, List.of(Schema.parse("id long, text string")), List.of());
+            var load = new Load(inputs, List.of(), table, kept, QUIET);
 
             assertThat(kept.rowCount()).isBetween(leastKept, mostKept);
             for (long stored : new long[] {0, 17, 5_999, 6_000, 11_000, 12_000}) {

@@ -18,12 +18,24 @@ import java.util.Map;
  * batches behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
  */
 public record EncodedBatch(Schema encodedAs, int schemaId, int rowCount, RowFormat format, byte[] bytes) {
+    /** For a writer that was opened with this definition. */
     public static EncodedBatch of(TableDefinition table, RowBatch batch, StreamOptions.RejectedRows onRejected) {
-        if (!table.schemas().contains(batch.schema())) {
+        return of(table, table.history().firstWithCurrentNames(), batch, onRejected);
+    }
+
+    /**
+     * The same for one that may have moved to later schemas since.
+     *
+     * @param firstSchemaId the first with the names that the writer was opened with. A node would take rows of an earlier
+     *     one for those of an older writer, and store them in the columns that had their names then
+     */
+    public static EncodedBatch of(
+            TableDefinition table, int firstSchemaId, RowBatch batch, StreamOptions.RejectedRows onRejected) {
+        if (table.schemas().lastIndexOf(batch.schema()) < firstSchemaId) {
             throw notOf(table, batch.schema());
         }
         try {
-            return unrounded(table, batch);
+            return unrounded(table, firstSchemaId, batch);
         } catch (BadRowException bad) {
             if (bad.row() < 0) {
                 throw bad;
@@ -32,27 +44,27 @@ public record EncodedBatch(Schema encodedAs, int schemaId, int rowCount, RowForm
             if (rest.rowCount() == batch.rowCount()) {
                 throw bad;
             }
-            return of(table, rest, StreamOptions.RejectedRows.FAIL);
+            return of(table, firstSchemaId, rest, StreamOptions.RejectedRows.FAIL);
         }
     }
 
     /** The client rounds nothing to a float, since the column may be a double by now. */
-    private static EncodedBatch unrounded(TableDefinition table, RowBatch batch) {
+    private static EncodedBatch unrounded(TableDefinition table, int firstSchemaId, RowBatch batch) {
         RowBatch unrounded = batch.unrounded();
         if (!unrounded.schema().equals(batch.schema())) {
             // Two keys of a map may be the same only as floats.
             BatchCodec.checkValues(batch);
         }
-        return of(table, unrounded.schema(), BatchCodec.encode(unrounded));
+        return of(table, firstSchemaId, unrounded.schema(), BatchCodec.encode(unrounded));
     }
 
     /** Encoded rows of one of the table's schemas, or of one of those with doubles. */
-    public static EncodedBatch of(TableDefinition table, Schema schema, byte[] bytes) {
+    public static EncodedBatch of(TableDefinition table, int firstSchemaId, Schema schema, byte[] bytes) {
         int schemaId = table.schemas().lastIndexOf(schema);
-        if (schemaId >= 0) {
+        if (schemaId >= firstSchemaId) {
             return new EncodedBatch(schema, schemaId, BatchCodec.validate(schema, bytes), RowFormat.NATIVE, bytes);
         }
-        for (int id = table.schemaId(); id >= 0; id--) {
+        for (int id = table.schemaId(); id >= firstSchemaId; id--) {
             if (table.schemas().get(id).withDoubles().equals(schema)) {
                 return new EncodedBatch(
                         schema, id, BatchCodec.validate(schema, bytes), RowFormat.NATIVE_DOUBLES, bytes);
@@ -84,7 +96,7 @@ public record EncodedBatch(Schema encodedAs, int schemaId, int rowCount, RowForm
         return new TidewaterException(
                 ErrorCode.BAD_ROWS,
                 "the batch has the columns (" + schema + "), but " + table.name() + " had (" + table.schema()
-                        + ") when the stream was opened: build batches with the writer's schema");
+                        + ") when the writer was opened: build batches with the writer's schema");
     }
 
     private static RowBatch withoutBadRows(RowBatch batch, StreamOptions.RejectedRows onRejected) {

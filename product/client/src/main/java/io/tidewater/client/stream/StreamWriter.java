@@ -35,6 +35,7 @@ public final class StreamWriter {
     private final StreamOptions options;
     private final Pipeline pipeline;
     private final OpenWriters writers;
+    private final int firstSchemaId;
 
     private volatile TableDefinition table;
     private long nextOffset;
@@ -88,6 +89,7 @@ public final class StreamWriter {
         this.storedOffset = opened.nextOffset();
         this.caller = caller;
         this.table = table;
+        this.firstSchemaId = table.history().firstWithCurrentNames();
         this.name = opened.name();
         this.options = options;
         this.pipeline = pipeline;
@@ -153,7 +155,7 @@ public final class StreamWriter {
      */
     public CompletableFuture<Long> appendEncoded(Schema schema, byte[] rows, @Nullable String newCursor) {
         checkRoom();
-        return enqueue(() -> EncodedBatch.of(table, schema, rows), newCursor);
+        return enqueue(() -> EncodedBatch.of(table, firstSchemaId, schema, rows), newCursor);
     }
 
     /**
@@ -384,7 +386,7 @@ public final class StreamWriter {
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
-        return enqueue(() -> EncodedBatch.of(table, batch, options.onRejected()), newCursor);
+        return enqueue(() -> EncodedBatch.of(table, firstSchemaId, batch, options.onRejected()), newCursor);
     }
 
     private CompletableFuture<Long> enqueue(Supplier<EncodedBatch> encode, @Nullable String newCursor) {

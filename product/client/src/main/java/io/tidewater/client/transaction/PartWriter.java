@@ -39,6 +39,7 @@ public final class PartWriter {
     private final String id;
     private final long token;
     private final int batchBytes;
+    private final int firstSchemaId;
     private final List<EncodedBatch> held = new ArrayList<>();
     private final Deque<CompletableFuture<?>> underWay = new ArrayDeque<>();
     private volatile TableDefinition table;
@@ -47,9 +48,10 @@ public final class PartWriter {
     private @Nullable String ended;
 
     /** @param token that of the only holder who may commit it, or 0 */
-    PartWriter(Caller caller, TableDefinition table, String id, long token, int batchBytes) {
+    PartWriter(Caller caller, TableDefinition table, int firstSchemaId, String id, long token, int batchBytes) {
         this.caller = caller;
         this.table = table;
+        this.firstSchemaId = firstSchemaId;
         this.id = id;
         this.token = token;
         this.batchBytes = batchBytes;
@@ -88,7 +90,7 @@ public final class PartWriter {
     /** The same for one batch that is encoded already. */
     public CompletableFuture<Void> appendEncoded(Schema schema, byte[] rows) {
         checkOpen();
-        EncodedBatch batch = EncodedBatch.of(table, schema, rows);
+        EncodedBatch batch = EncodedBatch.of(table, firstSchemaId, schema, rows);
         take(new Piece(batch, BatchCodec.decode(schema, rows).sizeBytes()));
         return room();
     }
@@ -131,9 +133,12 @@ public final class PartWriter {
         return all;
     }
 
+    /** In the newest of their own schemas, which share their names, so that a node still judges those. */
     private EncodedBatch join(List<EncodedBatch> some) {
         boolean unrounded = some.stream().anyMatch(batch -> batch.format() == RowFormat.NATIVE_DOUBLES);
-        Schema target = unrounded ? schema().withDoubles() : schema();
+        int schemaId = some.stream().mapToInt(EncodedBatch::schemaId).max().orElse(table.schemaId());
+        Schema newest = table.schemas().get(schemaId);
+        Schema target = unrounded ? newest.withDoubles() : newest;
         var rows = new ArrayList<>(List.of(RowBatch.empty(target)));
         for (EncodedBatch batch : some) {
             Schema own = table.schemas().get(batch.schemaId());
@@ -141,7 +146,7 @@ public final class PartWriter {
                             batch.format() == RowFormat.NATIVE_DOUBLES ? own.withDoubles() : own, batch.bytes())
                     .project(target));
         }
-        return EncodedBatch.of(table, target, BatchCodec.encode(RowBatch.concat(rows)));
+        return EncodedBatch.of(table, firstSchemaId, target, BatchCodec.encode(RowBatch.concat(rows)));
     }
 
     private void cut(RowBatch rows, long first, List<Piece> pieces) {
@@ -156,17 +161,24 @@ public final class PartWriter {
         StreamOptions.RejectedRows refuse = (row, bad) -> {
             throw bad.atRow(first + bad.row());
         };
-        pieces.add(new Piece(EncodedBatch.of(table, rows, refuse), weight));
+        pieces.add(new Piece(EncodedBatch.of(table, firstSchemaId, rows, refuse), weight));
     }
 
     private void take(Piece piece) {
         if (piece.rows().rowCount() > 0) {
-            if (heldWeight + piece.weight() > batchBytes) {
+            if (heldWeight + piece.weight() > batchBytes || !sharesNamesWithHeld(piece.rows())) {
                 sendHeld();
             }
             held.add(piece.rows());
             heldWeight += piece.weight();
         }
+    }
+
+    private boolean sharesNamesWithHeld(EncodedBatch batch) {
+        int other =
+                held.isEmpty() ? batch.schemaId() : held.get(held.size() - 1).schemaId();
+        return other == batch.schemaId()
+                || table.history().lastWithNamesOf(other) == table.history().lastWithNamesOf(batch.schemaId());
     }
 
     private void sendHeld() {

@@ -41,7 +41,7 @@ public final class TransactionWriter {
         this.name = name;
         this.next = next;
         this.cursor = cursor;
-        this.rows = transactions.newPart(table, next.token());
+        this.rows = transactions.newPart(table, table, next.token());
     }
 
     public TableDefinition table() {
@@ -109,7 +109,7 @@ public final class TransactionWriter {
         unusable = "its last commit has not succeeded. Open it again, and go by its cursor";
         PartWriter own = rows;
         CommitHandle handle = next;
-        rows = transactions.newPart(own.table(), handle.token());
+        rows = transactions.newPart(table, own.table(), handle.token());
         List<Part> others = parts.stream().filter(part -> part.batches() > 0).toList();
         return Operation.run(
                 transactions.caller(),

@@ -71,7 +71,7 @@ public final class Transactions {
 
     /** Begins a part that any transaction of the table may commit, however often names are opened meanwhile. */
     public PartWriter stage(TableDefinition table) {
-        return newPart(table, 0);
+        return newPart(table, table, 0);
     }
 
     /** Stages one batch as a part, for a caller that leaves its rows to the node to read. */
@@ -158,8 +158,10 @@ public final class Transactions {
                 Call.Append.Purpose.PART);
     }
 
-    PartWriter newPart(TableDefinition table, long token) {
-        return new PartWriter(caller, table, Ids.draw(scheduler), token, batchBytes);
+    /** {@code table} is later than {@code opening} if the writer has brought columns. */
+    PartWriter newPart(TableDefinition opening, TableDefinition table, long token) {
+        return new PartWriter(
+                caller, table, opening.history().firstWithCurrentNames(), Ids.draw(scheduler), token, batchBytes);
     }
 
     Caller caller() {

@@ -8,7 +8,9 @@ import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Defaults;
 import io.tidewater.formats.text.TypeGuess;
@@ -93,11 +95,24 @@ public final class FolderValues {
     }
 
     public Defaults defaultsFor(Schema table) {
+        return defaultsFor(new SchemaHistory(List.of(table)));
+    }
+
+    /** A row is refused if it lacks a column for which there is only a folder under a former name. */
+    public Defaults defaultsFor(SchemaHistory history) {
+        Schema table = history.current();
         var sources = new HashMap<String, Supplier<Column>>();
         values.forEach((name, value) -> {
             int at = table.indexOf(name);
             if (at >= 0) {
                 sources.put(table.field(at).name(), () -> give(table.field(at), name, value));
+            } else {
+                history.columnOnceCalled(name)
+                        .ifPresent(column -> sources.putIfAbsent(column.name(), () -> {
+                            throw new BadRowException(
+                                    "the folder " + name + "=" + value + " names a column that was renamed to "
+                                            + Lexer.show(column.name()) + ": rename the folder too");
+                        }));
             }
         });
         return new Defaults(sources);

@@ -74,7 +74,7 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
                     "since that position, commits have replaced the rows of " + table.name() + " where "
                             + String.join(", and where ", filters)
                             + (forgottenThrough > since ? ", and others whose filters are no longer kept" : "")
-                            + ". Discard what you have of those rows, and read again with include_replacements");
+                            + ". Discard what you had of those rows. Their successors are in a scan of this same receipt with include_replacements");
         }
     }
 }

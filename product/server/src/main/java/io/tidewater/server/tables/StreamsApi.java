@@ -7,6 +7,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.transaction.WriterHandle;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.server.calls.LargeReplies;

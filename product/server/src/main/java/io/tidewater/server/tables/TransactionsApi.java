@@ -7,6 +7,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.transaction.CommitHandle;
 import io.tidewater.api.transaction.Part;
+import io.tidewater.api.transaction.WriterHandle;
 import io.tidewater.api.wire.Call;
 import io.tidewater.client.transaction.TransactionWriter;
 import io.tidewater.client.transaction.Transactions;

@@ -1,0 +1,131 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import io.tidewater.client.StagedPart;
+import io.tidewater.client.TableWriter;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.Transaction;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that a Java writer is given, or already holds, in another schema than its table's newest. */
+@ExtendWith(SharedCluster.Resolver.class)
+class FormerNamesTest {
+    private static final Schema FIRST = Schema.parse("id long, price float");
+    private static final double FINE = 16_777_217.25;
+
+    private final Tidewater client;
+
+    FormerNamesTest(SharedCluster shared) {
+        client = Tidewater.connect(shared.first.address());
+    }
+
+    @AfterEach
+    void close() {
+        client.close();
+    }
+
+    private String create(String name) {
+        String table = "former." + name;
+        client.createTable(table, FIRST.toString());
+        client.gainColumns(table, true);
+        return table;
+    }
+
+    private static RowBatch priced(double price) {
+        return RowBatch.builder(FIRST).addRow(1, price).build();
+    }
+
+    private static void assertRefused(ErrorCode code, ThrowingCallable write) {
+        assertThatThrownBy(write).hasFieldOrPropertyWithValue("code", code);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"renamed", "dropped"})
+    void aWriterTakesNoBatchWithNamesFromBeforeItsOpening(String change) {
+        String table = create(change);
+        if (change.equals("renamed")) {
+            client.renameColumn(table, "price", "old_price");
+            client.addColumn(table, "price", Type.FLOAT);
+        } else {
+            client.dropColumn(table, "price");
+        }
+
+        try (TableWriter stream = client.stream(table, "job");
+                Transaction out = client.transaction(table, "job");
+                StagedPart part = client.stage(table)) {
+            for (RowBatch batch : List.of(priced(2), priced(FINE))) {
+                assertRefused(ErrorCode.BAD_ROWS, () -> stream.append(batch));
+                assertRefused(ErrorCode.BAD_ROWS, () -> out.append(batch));
+                assertRefused(ErrorCode.BAD_ROWS, () -> part.append(batch));
+                assertRefused(
+                        ErrorCode.BAD_ROWS, () -> stream.async().appendEncoded(FIRST, BatchCodec.encode(batch), null));
+            }
+        }
+    }
+
+    @Test
+    void theSchemaOfItsOpeningStaysValidAfterAWriterHasMovedOn() {
+        String table = create("kept");
+        try (TableWriter stream = client.stream(table, "job");
+                Transaction out = client.transaction(table, "job")) {
+            client.renameColumn(table, "price", "cost");
+            stream.append(List.of(Map.of("cost", 2, "late", 1)));
+            stream.append(priced(2));
+            out.append(List.of(Map.of("cost", 2, "late", 1)));
+            out.commit(null);
+            out.append(priced(2));
+            out.append(List.of(Map.of("cost", 2)));
+            out.commit(null);
+        }
+        assertThat(client.scan(table).readAll().rows())
+                .extracting(row -> row.get("cost"))
+                .containsExactly(2f, 2f, 2f, 2f, 2f);
+    }
+
+    @Test
+    void joiningBatchesDoesNotHideThatTheirColumnWasReplaced() {
+        String table = create("joined");
+        try (Transaction out = client.transaction(table, "job")) {
+            client.dropColumn(table, "price");
+            out.append(List.of(Map.of("one", 1)));
+            client.addColumn(table, "price", Type.FLOAT);
+            out.append(List.of(Map.of("two", 2)));
+            assertRefused(ErrorCode.SCHEMA_CONFLICT, () -> {
+                out.append(priced(2));
+                out.commit(null);
+            });
+            out.abandon();
+        }
+        assertThat(client.scan(table).readAll().rows()).isEmpty();
+    }
+
+    @Test
+    void rowsBeforeOneThatBringsAColumnKeepTheirDigits() {
+        String table = create("digits");
+        List<Map<String, ?>> rows = List.of(Map.of("price", FINE), Map.of("price", FINE, "one", 1));
+        try (TableWriter stream = client.stream(table, "job");
+                Transaction out = client.transaction(table, "job")) {
+            out.append(rows);
+            client.widenColumn(table, "price", Type.DOUBLE);
+            stream.append(rows);
+            out.commit(null);
+        }
+        assertThat(client.scan(table).readAll().rows())
+                .extracting(row -> row.get("price"))
+                .containsExactly(FINE, FINE, FINE, FINE);
+    }
+}

@@ -1,0 +1,131 @@
+"""A job that is made of commands stores and reads what it meant, whatever happens between two of them."""
+
+import json
+import re
+import shlex
+from collections.abc import Iterator
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from conftest import running
+from harness import Cluster, DevCluster
+
+NUMBERS = count()
+FIRST_ROWS = [(1, 4, 5), (2, 5, 6)]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from running(DevCluster(tmp_path_factory.mktemp("cluster")))
+
+
+@pytest.fixture
+def table(cluster: Cluster) -> str:
+    name = f"shell.t{next(NUMBERS)}"
+    cluster.run("table", "create", name, "--columns", "id long, day int, shipped int")
+    cluster.run("append", name, "-", "--format", "csv", stdin=b"id,day,shipped\n1,4,5\n2,5,6\n")
+    return name
+
+
+def stored(cluster: Cluster, table: str) -> list[tuple]:
+    return sorted(tuple(row.values()) for row in cluster.scan(table).to_pylist())
+
+
+def opened(cluster: Cluster, table: str) -> str:
+    return cluster.json("transaction", "open", table, "job")["handle"]
+
+
+def commit(cluster: Cluster, table: str, handle: str, rows: list[dict], *flags: str, expect: int = 0) -> str:
+    """Gives the next handle, or else what the command said."""
+    words = ["transaction", "commit", table, "job", "-", "--format", "jsonl", "--handle", handle, "--json", *flags]
+    done = cluster.run(*words, stdin="".join(f"{json.dumps(row)}\n" for row in rows).encode(), expect=expect)
+    return (done.stdout + done.stderr).decode() if expect else json.loads(done.stdout)["handle"]
+
+
+def pass_the_name_on(cluster: Cluster, table: str) -> None:
+    cluster.run("table", "rename-column", table, "day", "ordered")
+    cluster.run("table", "rename-column", table, "shipped", "day")
+
+
+def test_commits_keep_the_names_of_their_opening(cluster: Cluster, table: str) -> None:
+    handle = opened(cluster, table)
+    pass_the_name_on(cluster, table)
+
+    asking = ["transaction", "commit", table, "job", "--no-rows", "--handle", handle, "--replace", "day = 4"]
+    asked = cluster.run(*asking, "--dry-run")
+    assert b"replace 1 row " in asked.stdout + asked.stderr
+
+    handle = commit(cluster, table, handle, [{"id": 3, "day": 5}], "--replace", "id >= 2", "--yes")
+    commit(cluster, table, handle, [{"id": 4, "day": 7, "shipped": 8}])
+    assert stored(cluster, table) == [(1, 4, 5), (3, 5, None), (4, 7, 8)]
+
+
+def test_a_commit_that_knew_a_dropped_column_does_not_fill_its_namesake(cluster: Cluster, table: str) -> None:
+    handle = opened(cluster, table)
+    cluster.run("table", "drop-column", table, "shipped", "--yes")
+    cluster.run("table", "add-column", table, "shipped", "int")
+
+    assert "schema_conflict" in commit(cluster, table, handle, [{"id": 3, "shipped": 9}], expect=1)
+    assert cluster.count(table) == 2
+
+
+def test_a_handle_without_a_schema_serves_until_a_name_is_in_doubt(cluster: Cluster, table: str) -> None:
+    cluster.run("table", "rename-column", table, "id", "number")
+    handle = commit(cluster, table, opened(cluster, table).split(".s")[0], [{"number": 3}])
+    pass_the_name_on(cluster, table)
+
+    assert "open the transaction again" in commit(cluster, table, handle.split(".s")[0], [{"day": 9}], expect=1)
+    assert stored(cluster, table) == [*FIRST_ROWS, (3, None, None)]
+
+
+def test_an_empty_input_empties_no_day_unless_that_is_asked_for(cluster: Cluster, table: str) -> None:
+    handle = opened(cluster, table)
+    replace = ["--replace", "day = 5", "--yes"]
+    words = ["transaction", "commit", table, "job", "--handle", handle, *replace]
+    part = cluster.json("transaction", "stage", table, "-", "--format", "jsonl")["part"]
+
+    assert "--no-rows" in commit(cluster, table, handle, [], *replace, expect=1)
+    assert b"--no-rows" in cluster.run(*words, "-", "--format", "csv", stdin=b"id,day\n", expect=1).stderr
+    assert b"--no-rows" in cluster.run(*words, "--part", part, expect=1).stderr
+    assert stored(cluster, table) == FIRST_ROWS
+
+    cluster.run(*words, "--no-rows")
+    assert stored(cluster, table) == FIRST_ROWS[:1]
+
+
+def test_a_follower_hears_of_every_replacement_whose_rows_it_gets(cluster: Cluster, table: str) -> None:
+    def position_in(said: bytes) -> str:
+        return re.findall(r"position:? (\d+-\w+)", said.decode())[-1]
+
+    follow = ["scan", table, "--since", position_in(cluster.run("scan", table, "--since", "start").stderr)]
+    follow += ["--columns", "id", "--format", "csv"]
+    handle = commit(cluster, table, opened(cluster, table), [{"id": 40, "day": 4}], "--replace", "day = 4", "--yes")
+    refusal = cluster.run(*follow, expect=1).stderr.decode()
+    commit(cluster, table, handle, [{"id": 50, "day": 5}], "--replace", "day = 5", "--yes")
+
+    assert "day = 4" in refusal
+    assert "position: " not in refusal
+    advised = cluster.run(*shlex.split(re.findall(r"tidewater (scan .*)", refusal)[0]))
+    assert advised.stdout.split() == [b"id", b"40"]
+    assert b"day = 5" in cluster.run("scan", table, "--since", position_in(refusal.encode()), expect=1).stderr
+
+    unpinned = cluster.run(*follow, "--include-replacements")
+    assert sorted(unpinned.stdout.split()) == [b"40", b"50", b"id"]
+    assert b"day = 5" in unpinned.stderr
+
+
+@pytest.mark.parametrize("flags", [[], ["--atomic"]])
+def test_a_folder_under_a_former_name_is_refused(
+    cluster: Cluster, table: str, tmp_path: Path, flags: list[str]
+) -> None:
+    cluster.run("table", "rename-column", table, "day", "ordered")
+    folder = tmp_path / "Day=7"
+    folder.mkdir()
+
+    (folder / "part.csv").write_text("id\n3\n")
+    assert b"renamed" in cluster.run("append", table, tmp_path, *flags, expect=1).stderr
+    (folder / "part.csv").write_text("id,ordered\n3,7\n")
+    cluster.run("append", table, tmp_path, *flags)
+    assert stored(cluster, table) == [*FIRST_ROWS, (3, 7, None)]
