@@ -24,6 +24,13 @@ public record Retention(int fieldId, long keepMillis) {
             requireInRange(keepMillis);
         }
 
+        /** What would set it on the command line. */
+        public String asFlags() {
+            Duration keep = Duration.ofMillis(keepMillis);
+            boolean wholeDays = keep.equals(Duration.ofDays(keep.toDays()));
+            return "--column " + column + " --keep " + (wholeDays ? keep.toDays() + "d" : keep.toSeconds() + "s");
+        }
+
         /** Fails as {@link ErrorCode#BAD_REQUEST} unless that is a column of times. */
         public Retention boundTo(Schema schema) {
             Field field = schema.indexOf(column) >= 0 ? schema.field(column) : schema.fieldAt(column);

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
         name = "backup",
         header = "Bring a backup of the whole cluster up to date, while it runs.",
         description =
-                "It holds every row that was acknowledged before it began. It copies only what is new, and is safe to kill and run again.",
+                "It holds every row that was acknowledged before it began. It copies what is new, checks the rest, and is safe to kill and run again.",
         footer = "tidewater backup --to \"$TIDEWATER_STORE-backup\"")
 public final class BackupCommand extends Action {
     @Mixin
@@ -43,8 +43,24 @@ public final class BackupCommand extends Action {
             description = "The AWS profile with its keys and region, if those are not the cluster's.")
     private @Nullable String profile;
 
+    /**
+     * A run then takes only as long as what is new. It is off because a damaged copy goes unnoticed, and suits the runs of a large
+     * backup between two that check it (journal/bugs/repair/n164-backup-keeps-a-damaged-copy.md).
+     */
+    @Option(
+            names = "--trust-copies",
+            description = "Do not read what earlier runs copied. Damage to that goes unnoticed.")
+    private boolean trustsCopies;
+
     /** @param asOfMillis when it began */
-    record Report(String to, long asOfMillis, long tables, long rows, long objectsWritten, long bytesWritten) {}
+    record Report(
+            String to,
+            long asOfMillis,
+            long tables,
+            long rows,
+            long objectsWritten,
+            long bytesWritten,
+            long copiesReplaced) {}
 
     @Override
     public Exit run(Terminal terminal) {
@@ -56,14 +72,20 @@ public final class BackupCommand extends Action {
                     var job = new Job(terminal)) {
                 ObjectStore backup = job.reach(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);
-                Runs.Run run = job.await(shop, Backup.run(Sources.wholeCluster(cluster, shop), cluster, backup, shop));
+                Runs.Run run = job.await(
+                        shop, Backup.run(Sources.wholeCluster(cluster, shop), cluster, backup, trustsCopies, shop));
                 var report = new Report(
                         backup.locationOf(""),
                         run.entry().beganAtMillis(),
                         run.result().tables(),
                         run.result().rows(),
                         shop.progress().objects(),
-                        shop.progress().bytes());
+                        shop.progress().bytes(),
+                        shop.progress().replaced());
+                if (report.copiesReplaced > 0) {
+                    terminal.note("The backup's store had damaged " + Words.counted(report.copiesReplaced, "object")
+                            + ", which this run has copied again.");
+                }
                 return report(
                         terminal,
                         report,

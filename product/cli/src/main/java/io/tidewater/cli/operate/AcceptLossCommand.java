@@ -3,6 +3,7 @@ package io.tidewater.cli.operate;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableName;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Consent;
@@ -58,7 +59,7 @@ public final class AcceptLossCommand extends Action {
         return store.read(terminal, objects -> {
             try {
                 Lake lake = IcebergLake.forOneReading(objects);
-                return run(new Repair(objects, lake::keysOf, System.currentTimeMillis()), terminal);
+                return run(new Repair(objects, lake, System.currentTimeMillis()), terminal);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -92,7 +93,10 @@ public final class AcceptLossCommand extends Action {
         return report(
                 terminal,
                 fieldsOf(plan, "accepted", plan.losses()),
-                "Done. Start the nodes, and let writers open their streams again.");
+                "Done. Start the nodes, and let writers open their streams again."
+                        + (plan.losses().isEmpty() && plan.barred().isEmpty()
+                                ? ""
+                                : "\nBack up to a new prefix from now on. Earlier backups may hold the lost rows, so none is replaced."));
     }
 
     /** This only spares the operator a surprise. A node that it overlooks is fenced like any other. */
@@ -150,6 +154,12 @@ public final class AcceptLossCommand extends Action {
         if (plan.stopped().contains(table)) {
             fate.append(" An earlier run stopped some of its streams, since their offsets may not match its rows.");
         }
+        Retention.ByName retention = plan.retentions().get(table);
+        if (retention != null) {
+            fate.append(" Its retention is turned off, since the lost positions may have changed that. It was ")
+                    .append(retention.asFlags())
+                    .append('.');
+        }
         return fate.toString();
     }
 
@@ -174,6 +184,8 @@ public final class AcceptLossCommand extends Action {
                 "tables_stopped_earlier",
                 plan.stopped(),
                 "tables_unreadable",
-                plan.unreadable().keySet()));
+                plan.unreadable().keySet(),
+                "retentions_turned_off",
+                plan.retentions()));
     }
 }

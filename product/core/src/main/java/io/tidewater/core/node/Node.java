@@ -115,7 +115,10 @@ public final class Node {
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
     public CompletableFuture<Void> start() {
         return SpareRecords.backUp(
-                        ClusterFile.openOrCreate(env.store(), ClusterFile.fresh(settings.shards()).at(env.level().newest())),
+                        ClusterFile.openOrCreate(
+                                env.store(),
+                                ClusterFile.fresh(settings.shards())
+                                        .at(env.level().newest())),
                         env.store(),
                         () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))
                 .thenCompose(new Upgrade(env, settings)::ifNeeded)

@@ -12,11 +12,7 @@ import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
-import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.SavedNamespace;
-import io.tidewater.core.format.record.StagedBatch;
-import io.tidewater.core.pack.CheckedRange;
-import io.tidewater.core.port.BaseCopier;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Reservation;
@@ -34,16 +30,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * One run that brings a backup up to date. It copies what is new, writes an index of its own, and only then makes that
@@ -62,16 +54,18 @@ public final class Backup implements Source.Sink {
     private final ObjectStore backup;
     private final Workshop shop;
     private final Stock stock;
+    private final Copier copier;
     private final long run;
     private final AtomicInteger parts = new AtomicInteger();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
 
-    private Backup(ObjectStore backup, Workshop shop, Stock stock, long run) {
+    private Backup(ObjectStore backup, Workshop shop, Stock stock, long run, boolean trustsCopies) {
         this.backup = backup;
         this.shop = shop;
         this.stock = stock;
+        this.copier = new Copier(backup, shop, stock, trustsCopies);
         this.run = run;
     }
 
@@ -79,9 +73,10 @@ public final class Backup implements Source.Sink {
      * The result holds every row that was acknowledged before this call.
      *
      * @param cluster the store that the source reads
+     * @param trustsCopies whether to keep earlier runs' copies without reading them
      */
     public static CompletableFuture<Runs.Run> run(
-            ClusterSource source, ObjectStore cluster, ObjectStore backup, Workshop shop) {
+            ClusterSource source, ObjectStore cluster, ObjectStore backup, boolean trustsCopies, Workshop shop) {
         var runs = new Runs(backup, RUNS);
         long now = shop.loop().wallMillis();
         var entry = new RunEntry(
@@ -93,8 +88,8 @@ public final class Backup implements Source.Sink {
         return reserve(backup, source.provenance())
                 .thenCompose(_ -> begin(runs, entry, backup))
                 .thenCompose(run -> Stock.take(backup, shop, runs, run).thenCompose(stock -> {
-                    CompletableFuture<Runs.Run> done =
-                            new Backup(backup, shop, stock, run.number()).fill(source, cluster, runs, run);
+                    CompletableFuture<Runs.Run> done = new Backup(backup, shop, stock, run.number(), trustsCopies)
+                            .fill(source, cluster, runs, run);
                     watchForRival(runs, run, done, shop);
                     return done;
                 }));
@@ -162,8 +157,13 @@ public final class Backup implements Source.Sink {
     /** A later entry may mean that the number which this run took was only free again. The later run then clears up. */
     private CompletableFuture<Void> clearUp(Runs runs, Runs.Run finished) {
         return runs.hasEntryAfter(run + 1)
-                .thenCompose(followed ->
-                        followed ? Futures.done() : stock.prune().thenCompose(_ -> runs.trimThrough(finished)));
+                .thenCompose(followed -> followed
+                        ? runs.lastFinished().thenAccept(last -> {
+                            if (last.orElseThrow().number() > run) {
+                                throw runs.superseded();
+                            }
+                        })
+                        : stock.prune().thenCompose(_ -> runs.trimThrough(finished)));
     }
 
     @Override
@@ -184,7 +184,7 @@ public final class Backup implements Source.Sink {
             if (!table.flaws().isEmpty()) {
                 throw damage("in " + table.name() + ", " + table.flaws().getFirst());
             }
-            table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copyPack(key, batch)));
+            table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
         }
         return shop.tables()
                 .each(batch.tables(), table -> copyUnlessReplaced(table, batch, packs))
@@ -198,60 +198,24 @@ public final class Backup implements Source.Sink {
                         .exceptionally(_ -> null));
     }
 
-    private CompletableFuture<Copy> copyPack(String key, Source.Batch batch) {
-        int size = batch.sizeOfPack(key);
-        return copyUnlessHeld(
-                key,
-                size,
-                size,
-                () -> Unreadable.ifDamaged(
-                        key, batch.fetch(key).thenApplyAsync(bytes -> checkPack(key, bytes, size), shop.background())));
-    }
-
-    private static byte[] checkPack(String key, byte[] bytes, int size) {
-        if (bytes.length != size) {
-            throw new Unreadable(key, "object " + key + " has " + bytes.length + " bytes, but is listed with " + size);
-        }
-        var _ = new CheckedRange(key, bytes);
-        return bytes;
-    }
-
-    private CompletableFuture<Copy> copyFile(String key, long sizeBytes, Source.Batch batch) {
-        return copyUnlessHeld(key, 0, sizeBytes, () -> batch.fetchChecked(key, shop));
-    }
-
-    private CompletableFuture<Copy> copyUnlessHeld(
-            String key, int packBytes, long sizeBytes, Supplier<CompletableFuture<byte[]>> fetch) {
-        return stock.find(key, packBytes)
-                .map(Futures::completed)
-                .orElseGet(() -> shop.transfer(
-                        sizeBytes, () -> fetch.get().thenCompose(bytes -> stock.add(key, packBytes, bytes))));
-    }
-
     private CompletableFuture<Optional<IndexPart.IndexedTable>> copyUnlessReplaced(
             TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
-        CompletableFuture<Stock.Base> base = copyBase(table, batch);
+        CompletableFuture<Stock.Base> base = copier.copyBase(table, batch);
         CompletableFuture<List<Copy>> merged =
-                LakeStore.inTurns(table.mergedFiles(), file -> copyFile(file.key(), file.sizeBytes(), batch));
+                LakeStore.inTurns(table.mergedFiles(), file -> copier.copyFile(file.key(), file.sizeBytes(), batch));
         CompletableFuture<?> packed = Futures.all(table.ranges().stream()
                 .map(range -> Objects.requireNonNull(packs.get(range.key())))
                 .toList());
-        CompletableFuture<List<StagedCopy>> staged = LakeStore.inTurns(
-                        table.staged(), each -> copyStaged(table, each, batch))
-                .thenApply(copies -> copies.stream().flatMap(Optional::stream).toList());
+        CompletableFuture<List<List<Copy>>> staged =
+                LakeStore.inTurns(table.staged(), each -> copier.copyStaged(each, batch));
         return Futures.allOf(base, merged, packed, staged)
                 .thenApply(_ -> {
                     shop.countTable();
                     tables.increment();
                     rows.add(base.join().rows() + table.rowsOutsideBase());
                     var files = new ArrayList<>(merged.join());
-                    staged.join().forEach(copy -> files.addAll(copy.objects()));
-                    List<StagedBatch> kept =
-                            staged.join().stream().map(StagedCopy::batch).toList();
-                    return Optional.of(Index.entryOf(
-                            table.withTablets(tablet -> tablet.index() == 0 ? tablet.withStaged(kept) : tablet),
-                            base.join(),
-                            files));
+                    staged.join().forEach(files::addAll);
+                    return Optional.of(Index.entryOf(table, base.join(), files));
                 })
                 .exceptionally(failure -> {
                     Unreadable object = Unreadable.from(failure);
@@ -260,65 +224,6 @@ public final class Backup implements Source.Sink {
                     }
                     return Optional.empty();
                 });
-    }
-
-    private record StagedCopy(StagedBatch batch, List<Copy> objects) {}
-
-    /** A batch that has lost an object is left out, so that its commit fails. It must not keep committed rows from their backup. */
-    private CompletableFuture<Optional<StagedCopy>> copyStaged(
-            TableImage table, StagedBatch staged, Source.Batch batch) {
-        return batch.fetchFiles(staged, shop)
-                .thenCompose(files -> LakeStore.inTurns(files, file -> copyFile(file.key(), file.sizeBytes(), batch))
-                        .thenCombine(
-                                copyUnlessHeld(
-                                        staged.listKey(),
-                                        0,
-                                        0,
-                                        () -> Futures.completed(FileList.encode(files, Levels.LOWEST))),
-                                (copies, list) -> Optional.of(new StagedCopy(
-                                        staged,
-                                        Stream.concat(copies.stream(), Stream.of(list))
-                                                .toList()))))
-                .exceptionally(failure -> {
-                    Unreadable object = Unreadable.from(failure);
-                    if (!batch.isLost(table.name(), object.key())) {
-                        throw object;
-                    }
-                    return Optional.empty();
-                });
-    }
-
-    private CompletableFuture<Stock.Base> copyBase(TableImage table, Source.Batch batch) {
-        if (!table.hasBase()) {
-            return Futures.completed(new Stock.Base(0, List.of()));
-        }
-        String metadataKey = table.base().metadataKey();
-        Optional<Stock.Base> unchanged = stock.findBase(metadataKey);
-        if (unchanged.isPresent()) {
-            return Futures.completed(unchanged.get());
-        }
-        var listings = new ConcurrentLinkedQueue<Copy>();
-        return shop.bases()
-                .outline(metadataKey, key -> copyThrough(key, batch, listings))
-                .thenCompose(outline -> LakeStore.inTurns(
-                                outline.files(), file -> copyFile(file.key(), file.sizeBytes(), batch))
-                        .thenApply(files -> new Stock.Base(
-                                outline.files().stream()
-                                        .mapToLong(BaseCopier.File::rows)
-                                        .sum(),
-                                Stream.concat(listings.stream(), files.stream()).toList())));
-    }
-
-    /** Reads an object that lists others, and has it in the backup too. */
-    private CompletableFuture<byte[]> copyThrough(String key, Source.Batch batch, Queue<Copy> copies) {
-        return shop.transfer(
-                0,
-                () -> batch.fetchChecked(key, shop)
-                        .thenCompose(bytes -> stock.find(key, 0)
-                                .map(Futures::completed)
-                                .orElseGet(() -> stock.add(key, 0, bytes))
-                                .thenAccept(copies::add)
-                                .thenApply(_ -> bytes)));
     }
 
     private CompletableFuture<Void> index(
@@ -337,7 +242,7 @@ public final class Backup implements Source.Sink {
     private CompletableFuture<Void> store(IndexPart part) {
         stock.keep(part);
         String key = IndexPart.keyOf(run, parts.getAndIncrement());
-        return Futures.supplyAsync(() -> Envelope.BACKUP.write(part), shop.background())
+        return Futures.supplyAsync(() -> Envelope.BACKUP.write(part, Levels.NEWEST), shop.background())
                 .thenCompose(bytes -> shop.upload(backup, key, bytes));
     }
 

@@ -64,6 +64,11 @@ public final class BackupSource implements Source {
         return run.entry().source();
     }
 
+    @Override
+    public CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore) {
+        return Futures.completed(restore.entry().source().equals(provenance()));
+    }
+
     /** A backup that finishes meanwhile deletes what only this one needed. */
     @Override
     public CompletableFuture<Optional<Source>> successor() {

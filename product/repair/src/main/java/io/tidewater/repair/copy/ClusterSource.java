@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 
 /**
  * A cluster's tables, read from its buckets. It asks nothing of the nodes, and holds back no deletion: a table whose
@@ -70,21 +71,38 @@ public final class ClusterSource implements Source {
         return reader.logEnds();
     }
 
+    @Override
+    public List<LogEnd> firstStates() {
+        return reader.firstEnds();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore) {
+        return eachShard(
+                        reader.roots(),
+                        shard -> reader.follow(shard, _ -> {}, _ -> {})
+                                .read()
+                                .thenApply(states -> states.getFirst().isSplit() ? shard.children() : List.of()))
+                .thenApply(_ -> firstStates().equals(restore.result().logEnds()));
+    }
+
     /** A few shards at a time, so that memory holds only their logged rows. Tables of several tablets follow. */
     @Override
     public CompletableFuture<Void> copyTo(Sink sink) {
-        return copyShards(reader.roots(), sink)
+        return eachShard(reader.roots(), shard -> copyShard(shard, sink))
                 .thenCompose(_ -> shop.batches().each(cohorts(), tables -> copyCohort(tables, sink)))
                 .thenRun(() -> {});
     }
 
-    private CompletableFuture<Void> copyShards(List<ShardId> shards, Sink sink) {
+    /** @param visit gives the shard's children, if it has split */
+    private CompletableFuture<Void> eachShard(
+            List<ShardId> shards, Function<ShardId, CompletableFuture<List<ShardId>>> visit) {
         return shards.isEmpty()
                 ? Futures.done()
                 : shop.batches()
-                        .each(shards, shard -> copyShard(shard, sink))
-                        .thenCompose(children -> copyShards(
-                                children.stream().flatMap(List::stream).toList(), sink));
+                        .each(shards, visit)
+                        .thenCompose(children -> eachShard(
+                                children.stream().flatMap(List::stream).toList(), visit));
     }
 
     /** Gives the shard's children, if it has split. */

@@ -125,6 +125,7 @@ public final class ShardReader {
                         .map(ShardReader::lossOf)
                         .forEach(losses);
                 salvaged = shards.stream().map(Remains::manifest).toList();
+                salvaged.forEach(ShardReader.this::noteEnd);
                 salvaged.forEach(watcher);
                 return salvaged;
             });
@@ -137,6 +138,7 @@ public final class ShardReader {
     private final HighWaterMarks marks;
     private final Salvager salvager;
     private final Map<String, LogEnd> ends = new ConcurrentSkipListMap<>();
+    private final Map<String, LogEnd> firstEnds = new ConcurrentSkipListMap<>();
     private volatile List<LogEnd> passed = List.of();
 
     /** The {@code marks} must be older than any reading, or a log that has only grown would look short. */
@@ -160,6 +162,10 @@ public final class ShardReader {
         return List.copyOf(ends.values());
     }
 
+    List<LogEnd> firstEnds() {
+        return List.copyOf(firstEnds.values());
+    }
+
     /** Positions and origins carry on through a split. */
     private void noteEnd(Manifest manifest) {
         String shard = manifest.shard().name();
@@ -175,11 +181,17 @@ public final class ShardReader {
                                 + then.position()
                                 + ". Restore the backup to have its rows again, or back up to another prefix");
             }
+            // Positions that came after the backup can take older rows with them.
+            if (shard.startsWith(then.shard()) && manifest.wasMendedAfter(then.position())) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "the cluster has accepted a loss since the last backup, which may hold the only copy of the lost rows,"
+                                + " and stays as it was. Back up to a new prefix from now on");
+            }
         }
-        ends.merge(
-                shard,
-                new LogEnd(shard, manifest.position(), manifest.origin()),
-                BinaryOperator.maxBy(Comparator.comparingLong(LogEnd::position)));
+        var end = new LogEnd(shard, manifest.position(), manifest.origin());
+        firstEnds.putIfAbsent(shard, end);
+        ends.merge(shard, end, BinaryOperator.maxBy(Comparator.comparingLong(LogEnd::position)));
     }
 
     Tail follow(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {

@@ -4,6 +4,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.record.FileList;
@@ -25,6 +26,14 @@ public interface Source {
     default CompletableFuture<Optional<Source>> successor() {
         return Futures.completed(Optional.empty());
     }
+
+    /** The state in which the copying first found each shard, if the source has shards. Every table is copied as it was then, or later. */
+    default List<LogEnd> firstStates() {
+        return List.of();
+    }
+
+    /** Whether it holds no more than it did for this finished restore. */
+    CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore);
 
     /** Where tables go. Any thread may call it. */
     interface Sink {

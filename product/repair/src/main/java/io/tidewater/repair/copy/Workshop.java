@@ -21,8 +21,8 @@ public final class Workshop {
 
     private static final int MOST_SHARDS_AT_ONCE = 4;
 
-    /** What has been done so far. The bytes and objects are those that were written. */
-    public record Progress(long tables, long objects, long bytes) {}
+    /** What has been done so far. The bytes and objects are those that were written, some in place of damaged copies. */
+    public record Progress(long tables, long objects, long bytes, long replaced) {}
 
     private final Scheduler loop;
     private final Executor background;
@@ -35,6 +35,7 @@ public final class Workshop {
     private final LongAdder tablesDone = new LongAdder();
     private final LongAdder objectsWritten = new LongAdder();
     private final LongAdder bytesWritten = new LongAdder();
+    private final LongAdder replaced = new LongAdder();
     private volatile @Nullable Throwable stopped;
 
     /**
@@ -112,7 +113,11 @@ public final class Workshop {
         tablesDone.increment();
     }
 
+    public void countReplaced() {
+        replaced.increment();
+    }
+
     public Progress progress() {
-        return new Progress(tablesDone.sum(), objectsWritten.sum(), bytesWritten.sum());
+        return new Progress(tablesDone.sum(), objectsWritten.sum(), bytesWritten.sum(), replaced.sum());
     }
 }

@@ -2,11 +2,14 @@ package io.tidewater.repair.loss;
 
 import static io.tidewater.api.time.Futures.await;
 
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.ClusterFile;
@@ -17,11 +20,14 @@ import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.core.shard.state.BaseFiles;
 import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Reconciler;
@@ -70,6 +76,7 @@ public final class Repair {
      * @param ahead those that hold rows which their streams' offsets no longer count
      * @param stopped those whose streams a run that was cut short may have stopped
      * @param unreadable for each table that needs an upload which is gone, one such key
+     * @param retentions those that will be turned off
      */
     public record Plan(
             List<Loss> losses,
@@ -81,18 +88,25 @@ public final class Repair {
             Set<TableName> holed,
             Set<TableName> ahead,
             Set<TableName> stopped,
-            SortedMap<TableName, String> unreadable) {}
+            SortedMap<TableName, String> unreadable,
+            SortedMap<TableName, Retention.ByName> retentions) {}
 
     private final ObjectStore store;
+    private final Lake lake;
     private final BaseFiles baseFiles;
     private final List<ShardId> roots;
     private final long nowMillis;
     private final HighWaterMarks highWater;
     private final Map<String, Long> uploadEpochs;
 
+    public Repair(ObjectStore store, Lake lake, long nowMillis) {
+        this(store, lake, lake::keysOf, nowMillis);
+    }
+
     /** @param keysOf reads every key that a version of a base table reaches */
-    public Repair(ObjectStore store, Function<BaseTable, CompletableFuture<List<String>>> keysOf, long nowMillis) {
+    Repair(ObjectStore store, Lake lake, Function<BaseTable, CompletableFuture<List<String>>> keysOf, long nowMillis) {
         this.store = store;
+        this.lake = lake;
         this.baseFiles = new BaseFiles(store, keysOf);
         this.roots = new ShardMap(await(ClusterFile.open(store)).roots()).shards();
         this.nowMillis = nowMillis;
@@ -139,7 +153,8 @@ public final class Repair {
                 mending.holed(),
                 mending.ahead(),
                 stopped,
-                unreadable(shards));
+                unreadable(shards),
+                mending.retentions());
     }
 
     /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
@@ -259,6 +274,7 @@ public final class Repair {
         requireNoMoreThan(plan, shards);
         var review = new TrashReview(store, shards, nowMillis);
         Reconciler mending = mend(shards);
+        mending.updateBases((home, former) -> storeVersion(home, former, shards));
         // The shards that lost go last, so that a later run still finds the reason to mend the others.
         List<Snapshot> states = shards.stream()
                 .sorted(Comparator.comparing(DamagedLog::isShort))
@@ -284,6 +300,41 @@ public final class Repair {
         // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
         // lost part.
         states.forEach(state -> await(highWater.keep(state.shard().name(), state.position())));
+    }
+
+    /** A base table that cannot be read must not keep its shard shut. Maintenance gives it the new columns once it can be. */
+    private BaseTable storeVersion(Tablet home, TableDefinition former, List<DamagedLog> shards) {
+        ShardId shard = shards.stream()
+                .map(DamagedLog::shard)
+                .filter(each -> each.contains(HashSpace.positionOf(former.name(), 0)))
+                .findAny()
+                .orElseThrow();
+        // No owner has epoch 0, so no ledger takes this upload for an orphan (rule R12).
+        String uploads =
+                TableFolders.uploadsIn(TableFolders.of(former).current(store.buckets()), Keys.uploadsOf(shard, 0));
+        Lake.Sink sink = objects -> Futures.all(objects.stream()
+                        .map(object -> store.upload(object.key(), object.bytes()))
+                        .toList())
+                .thenRun(() -> {});
+        BaseTable old = home.home().base();
+        try {
+            var alter = new TableChange.Alter(former, home.definition());
+            Lake.Version version =
+                    await(lake.commit(former, old, alter, Keys.upload(uploads, nowMillis), nowMillis, sink));
+            await(sink.store(version.uploads()));
+            return version.base();
+        } catch (TidewaterException failure) {
+            if (failure.code() != ErrorCode.CORRUPT) {
+                throw failure;
+            }
+            return new BaseTable(
+                    old.metadataKey(),
+                    old.manifestListKey(),
+                    old.snapshotId(),
+                    true,
+                    old.timeline(),
+                    old.purgeAtMillis());
+        }
     }
 
     /**

@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class Cursors {
     private record Saved(TableName table, String kind, String name, Position position) {}
 
-    private record Kept(TableName table, Timeline.Span span) {}
+    private record Kept(TableName table, Timeline.Span span, Position restored) {}
 
     private final List<Saved> cursors = new ArrayList<>();
     private final Map<Long, Kept> timelines = new HashMap<>();
 
     synchronized void add(TableImage table) {
-        table.base().timeline().ended().forEach(span -> timelines.put(span.id(), new Kept(table.name(), span)));
+        // A version of format 1 or 2 has a timeline of its own, which holds the rows of those that were ended at it.
+        Timeline.Span own = null;
+        for (Timeline.Span span : table.base().timeline().ended().reversed()) {
+            own = span.offset() > 0 ? span : own;
+            timelines.put(span.id(), new Kept(table.name(), span, (own == null ? span : own).last()));
+        }
         for (TabletImage tablet : table.tablets()) {
             tablet.streams().forEach(stream -> add(table.name(), "stream", stream.name(), stream.cursor()));
             tablet.transactions().forEach(saved -> add(table.name(), "transaction", saved.name(), saved.cursor()));
@@ -48,9 +53,7 @@ final class Cursors {
                         saved.name,
                         saved.position.toString(),
                         kept == null ? null : kept.table,
-                        kept == null || kept.span.last().number() < 0
-                                ? null
-                                : kept.span.last().toString()));
+                        kept == null || kept.restored.number() < 0 ? null : kept.restored.toString()));
             }
         }
         ahead.sort(Comparator.comparing(CursorAhead::table)

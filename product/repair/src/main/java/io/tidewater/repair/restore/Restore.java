@@ -2,9 +2,13 @@ package io.tidewater.repair.restore;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
@@ -17,6 +21,7 @@ import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -48,6 +53,7 @@ public final class Restore implements Source.Sink {
     private final FirstStates states;
     private final Cursors cursors = new Cursors();
     private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
+    private final Set<TableName> harmed = ConcurrentHashMap.newKeySet();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
@@ -81,7 +87,7 @@ public final class Restore implements Source.Sink {
                         throw Destination.refusal(to.url() + " has been used to restore another cluster");
                     }
                     if (last.isPresent() && last.get().entry().result() != null) {
-                        return repeatEnd(runs, last.get(), from, to);
+                        return repeatEnd(source, runs, last.get(), from, to);
                     }
                     return begin(runs, last, entry, to)
                             .thenCompose(begun -> begun.isEmpty()
@@ -104,15 +110,34 @@ public final class Restore implements Source.Sink {
                                                 : Futures.completed(Optional.empty())));
     }
 
-    /** For a run that was killed after the point of no return. */
-    private static CompletableFuture<Outcome> repeatEnd(Runs runs, Runs.Run finished, String from, Destination to) {
+    /**
+     * For a run that was killed after the point of no return. Its late requests may let nodes in at any time, so nothing more can be
+     * copied, and its result counts only if a new run would give the same.
+     */
+    private static CompletableFuture<Outcome> repeatEnd(
+            Source source, Runs runs, Runs.Run finished, String from, Destination to) {
         if (!finished.entry().from().equals(from)) {
             throw Destination.refusal(to.url() + " holds a cluster that was restored from "
                     + finished.entry().from());
         }
         return firstOf(runs)
-                .thenCompose(first ->
-                        to.requireUnserved(first.source().shards()).thenCompose(_ -> open(first, finished, to)));
+                .thenCompose(first -> to.requireUnserved(first.source().shards())
+                        .thenCompose(_ -> {
+                            if (!finished.result().losses().isEmpty()) {
+                                throw Destination.refusal(to.url()
+                                        + " holds a finished restore that went on without what its source had lost");
+                            }
+                            return source.isAsItWasFor(finished);
+                        })
+                        .thenCompose(unchanged -> {
+                            if (!unchanged) {
+                                throw Destination.refusal(to.url() + " holds an earlier state of " + from
+                                        + ", restored at "
+                                        + Instant.ofEpochMilli(finished.entry().beganAtMillis())
+                                        + ", and a finished restore cannot be brought up to date");
+                            }
+                            return open(first, finished, to);
+                        }));
     }
 
     private static CompletableFuture<RunEntry> firstOf(Runs runs) {
@@ -132,7 +157,7 @@ public final class Restore implements Source.Sink {
                         .thenCompose(copied -> {
                             Provenance provenance = copied.getKey().provenance();
                             Restore restore = copied.getValue();
-                            RunResult result = restore.result();
+                            RunResult result = restore.result(copied.getKey());
                             if (!result.losses().isEmpty() && !acceptsLosses) {
                                 return Futures.completed(new Outcome(false, provenance, result));
                             }
@@ -165,20 +190,20 @@ public final class Restore implements Source.Sink {
                                                         position,
                                                         shop.loop().wallMillis(),
                                                         SavedNamespace.newestOf(namespaces.stream()))
-                                                .encode(),
+                                                .encode(Levels.NEWEST),
                                         shop.background())
                                 .thenCompose(
                                         bytes -> shop.upload(cluster.store(), Keys.snapshot(shard, position), bytes))
                                 .thenCompose(_ -> marks.keep(shard.name(), position)));
     }
 
-    private RunResult result() {
+    private RunResult result(Source source) {
         return new RunResult(
                 tables.sum(),
                 rows.sum(),
                 0,
                 losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
-                List.of(),
+                source.firstStates(),
                 cursors.ahead());
     }
 
@@ -190,6 +215,7 @@ public final class Restore implements Source.Sink {
     @Override
     public void lose(Loss loss) {
         losses.add(loss);
+        harmed.addAll(loss.tables());
     }
 
     @Override
@@ -211,7 +237,6 @@ public final class Restore implements Source.Sink {
     }
 
     private void add(TableMove.Moved moved) {
-        states.add(moved);
         cursors.add(moved.image());
         tables.increment();
         rows.add(moved.rows());
@@ -219,6 +244,26 @@ public final class Restore implements Source.Sink {
         if (!moved.image().flaws().isEmpty()) {
             lose(lossOf(moved));
         }
+        states.add(harmed.contains(moved.image().name()) ? withoutRetention(moved) : moved);
+    }
+
+    /** What is lost may have turned it off or made it longer. */
+    private TableMove.Moved withoutRetention(TableMove.Moved moved) {
+        TableImage image = moved.image();
+        TableDefinition table = image.definition();
+        Retention retention = table.rules().retention();
+        if (retention == null) {
+            return moved;
+        }
+        lose(new Loss(
+                List.of(table.name()),
+                table.name() + " has its retention turned off, since the loss may have changed that. It was "
+                        + retention.namedIn(table.schema()).asFlags()));
+        return new TableMove.Moved(
+                new TableImage(table.revised(table.rules().withRetention(null)), image.base(), image.tablets()),
+                moved.rows(),
+                moved.keys(),
+                moved.packs());
     }
 
     private static Loss lossOf(TableMove.Moved moved) {

@@ -186,10 +186,21 @@ final class TableMove implements BaseCopier.Target {
             fitted =
                     fitted.withTablets(tablet -> tablet.withFlaw("the base table may hold rows that had been removed"));
         }
-        return fitted.withTablets(tablet ->
-                tablet.flaws().equals(old.tablets().get(tablet.index()).flaws())
-                        ? tablet
-                        : tablet.withFlaw(String.valueOf(cause.getMessage())));
+        String cost = costOfFallingBack(old, fitted.base().timeline(), cause);
+        return fitted.withTablets(tablet -> tablet.withFlaw(cost));
+    }
+
+    private static String costOfFallingBack(TableImage old, Timeline kept, Unreadable cause) {
+        long parts = old.staged().stream().map(StagedBatch::part).distinct().count();
+        String positions = kept.ended().reversed().stream()
+                .map(Timeline.Span::last)
+                .filter(last -> last.number() > 0)
+                .findFirst()
+                .map(last -> "positions after " + last)
+                .orElse("its positions");
+        return cause.getMessage() + ", so the base table is another version, "
+                + (parts == 0 ? "" : "which does without " + Words.counted(parts, "staged part") + ", ") + "and "
+                + positions + " get bad_position";
     }
 
     /** Another version may lack a staged commit, or hold the parts of one that was refused. */
@@ -262,6 +273,7 @@ final class TableMove implements BaseCopier.Target {
 
     private CompletableFuture<TabletImage> moveTablet(TableDefinition table, TabletImage old) {
         var flaws = new ConcurrentSkipListSet<String>();
+        var partsLeftOut = new ConcurrentSkipListSet<String>();
         return LakeStore.inTurns(old.merges(), merge -> moveMerge(merge, flaws))
                 .thenCombine(
                         Futures.all(old.generations().stream()
@@ -275,13 +287,19 @@ final class TableMove implements BaseCopier.Target {
                             return moved;
                         })
                 .thenCombine(
-                        LakeStore.inTurns(old.staged(), this::moveStaged),
-                        (moved, staged) -> moved.withStaged(
-                                staged.stream().flatMap(Optional::stream).toList()));
+                        LakeStore.inTurns(old.staged(), staged -> moveStaged(staged, partsLeftOut)),
+                        (moved, staged) -> {
+                            TabletImage kept = moved.withStaged(
+                                    staged.stream().flatMap(Optional::stream).toList());
+                            for (String flaw : partsLeftOut) {
+                                kept = kept.withFlaw(flaw);
+                            }
+                            return kept;
+                        });
     }
 
     /** A batch that has lost an object is left out. None of its rows was committed, and a commit that names it fails. */
-    private CompletableFuture<Optional<StagedBatch>> moveStaged(StagedBatch old) {
+    private CompletableFuture<Optional<StagedBatch>> moveStaged(StagedBatch old, Set<String> flaws) {
         String listKey = keyFor(old.listKey());
         return batch.fetchFiles(old, shop)
                 .thenCompose(files -> LakeStore.inTurns(files, this::moveFile).whenComplete((_, failure) -> {
@@ -292,12 +310,18 @@ final class TableMove implements BaseCopier.Target {
                 .thenCompose(files -> store(listKey, FileList.encode(files, Levels.LOWEST)))
                 .handle((_, failure) -> {
                     if (failure != null) {
-                        var _ = lost(failure);
+                        flaws.add("the staged part " + old.part() + " cannot be committed, since "
+                                + lost(failure).getMessage());
                         return Optional.empty();
                     }
                     // Its wait for a commit begins again, however old the backup is.
                     return Optional.of(new StagedBatch(
-                            old.part(), old.index(), 0, listKey, old.rows(), cluster.createdAtMillis()));
+                            old.part(),
+                            old.index(),
+                            0,
+                            listKey,
+                            old.rows(),
+                            shop.loop().wallMillis()));
                 });
     }
 

@@ -23,6 +23,7 @@ import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.lake.IcebergLake;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
@@ -70,7 +71,8 @@ class MissingRowsTest {
     void withoutItTheShardIsRefusedUntilTheLossIsAccepted() {
         assertThatThrownBy(this::replay).hasMessageContaining(Keys.log(SHARD, 4) + " is missing");
 
-        var salvage = new Repair(store, _ -> CompletableFuture.completedFuture(List.of()), 0);
+        var salvage = new Repair(
+                store, IcebergLake.forOneReading(store), _ -> CompletableFuture.completedFuture(List.of()), 0);
         Repair.Plan plan = salvage.plan();
         assertThat(plan.holed()).containsExactly(TABLE.name());
         salvage.accept(plan);

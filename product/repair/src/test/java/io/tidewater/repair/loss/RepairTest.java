@@ -35,6 +35,7 @@ import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.lake.IcebergLake;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
@@ -730,6 +731,7 @@ class RepairTest {
     }
 
     private static Repair salvage(ObjectStore objects) {
-        return new Repair(objects, _ -> CompletableFuture.completedFuture(List.of()), NOW);
+        return new Repair(
+                objects, IcebergLake.forOneReading(objects), _ -> CompletableFuture.completedFuture(List.of()), NOW);
     }
 }

@@ -14,6 +14,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.lake.IcebergLake;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
@@ -141,6 +142,6 @@ class UndoneChildTest {
     }
 
     private static Repair salvage(ObjectStore objects) {
-        return new Repair(objects, _ -> Futures.completed(List.of()), NOW);
+        return new Repair(objects, IcebergLake.forOneReading(objects), _ -> Futures.completed(List.of()), NOW);
     }
 }

@@ -8,6 +8,7 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardStriping;
+import io.tidewater.lake.IcebergLake;
 import io.tidewater.repair.loss.Repair;
 import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.store.MemoryBucket;
@@ -17,7 +18,6 @@ import io.tidewater.store.StripedBucket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,9 +61,7 @@ class SpareHeartbeatTest {
 
     @Test
     void acceptLossNamesIt() {
-        assertThat(new Repair(store, _ -> CompletableFuture.completedFuture(List.of()), 0)
-                        .plan()
-                        .losses())
+        assertThat(new Repair(store, IcebergLake.forOneReading(store), 0).plan().losses())
                 .containsExactly(new Repair.Loss("000", 0, 5));
     }
 }

@@ -51,7 +51,7 @@ public final class LostLog {
             var store = new RetryingStore(bucket, timers);
             var repair = new Repair(
                     store,
-                    new ToyLake(store, Runnable::run, _ -> false)::keysOf,
+                    new ToyLake(store, Runnable::run, _ -> false),
                     Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000);
             Repair.Plan plan = repair.plan();
             if (plan.unreadable().isEmpty()) {

@@ -4,7 +4,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.connection.PeerLinks;
-import io.tidewater.core.format.Levels;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.ClusterLevel;

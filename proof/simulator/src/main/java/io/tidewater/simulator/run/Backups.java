@@ -37,10 +37,12 @@ import io.tidewater.store.RetryingStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -174,7 +176,11 @@ public final class Backups {
         return watch(
                         "backup",
                         Backup.run(
-                                clusterSource(store, shop), store, new RetryingStore(vault.seenFrom(host), host), shop))
+                                clusterSource(store, shop),
+                                store,
+                                new RetryingStore(vault.seenFrom(host), host),
+                                false,
+                                shop))
                 .thenApply(run -> {
                     newestFinishedMillis =
                             Math.max(newestFinishedMillis, run.entry().beganAtMillis());
@@ -200,8 +206,8 @@ public final class Backups {
         private final SimulatedStore target = newStore();
         private final RestoreAuditor auditor =
                 new RestoreAuditor(world, cluster.auditors().ledger(), target);
-        private final Start start = now();
 
+        private final Set<Provenance> sources = new HashSet<>();
         private boolean finished;
 
         Restoring(boolean ofTheCluster) {
@@ -224,20 +230,39 @@ public final class Backups {
                             clusterSource(new RetryingStore(cluster.store().seenFrom(host), host), shop))
                     : BackupSource.open(new RetryingStore(vault.seenFrom(host), host), shop)
                             .thenApply(Optional::orElseThrow);
-            return watch("restore", source.thenCompose(from -> Restore.run(from, VAULT_URL, to, false, shop)))
+            Start start = now();
+            return watch(
+                            "restore",
+                            source.thenCompose(from -> {
+                                        sources.add(from.provenance());
+                                        return Restore.run(from, VAULT_URL, to, false, shop);
+                                    })
+                                    .exceptionally(failure -> {
+                                        throw unlessOutdated(TidewaterException.from(failure));
+                                    }))
                     .thenCompose(outcome -> {
                         finished = true;
                         return auditor.read().whenComplete((tables, failure) -> {
                             if (failure != null) {
                                 world.fail(failure);
                             } else {
-                                check(outcome, tables);
+                                check(outcome, tables, start);
                             }
                         });
                     });
         }
 
-        private void check(Restore.Outcome outcome, Map<TableName, RestoreAuditor.Table> tables) {
+        /** A run is refused if another has finished from another state of the source. The operator then gives up that prefix. */
+        private TidewaterException unlessOutdated(TidewaterException failure) {
+            if (!String.valueOf(failure.getMessage()).contains("holds an earlier state")
+                    || !(ofTheCluster || sources.size() > 1)) {
+                return failure;
+            }
+            finished = true;
+            return new TidewaterException(ErrorCode.UNAVAILABLE, "another run has finished", failure);
+        }
+
+        private void check(Restore.Outcome outcome, Map<TableName, RestoreAuditor.Table> tables, Start start) {
             if (!outcome.finished()) {
                 world.fail(Promise.RestoresAreExact.broken(
                         "a restore found " + outcome.result().losses()));

@@ -136,6 +136,7 @@ class BackupTest {
             host.wake();
             story.until(woken::isDone);
 
+            assertThat(woken).isCompletedExceptionally();
             assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(2);
         }
     }

@@ -24,7 +24,16 @@ final class ClaimHistory {
     }
 
     void add(long position, LogRecord.Claim claim, long writtenAtMillis) {
-        links.add(new Link(position, Objects.hash(claim.run(), writtenAtMillis)));
+        links.add(new Link(position, hashOf(claim, writtenAtMillis)));
+    }
+
+    boolean hasAfter(long position, LogRecord.Claim claim, long writtenAtMillis) {
+        int hash = hashOf(claim, writtenAtMillis);
+        return links.stream().anyMatch(link -> link.position() > position && link.hash() == hash);
+    }
+
+    private static int hashOf(LogRecord.Claim claim, long writtenAtMillis) {
+        return Objects.hash(claim.run(), writtenAtMillis);
     }
 
     /** Nothing before the first link: an earlier release leaves the links out of its snapshots. */

@@ -474,8 +474,13 @@ public final class Manifest implements LogState {
     }
 
     /** For {@link Reconciler}: no ticket that was sealed after the present position is of this history. */
-    void disownLaterPositions(long nowMillis) {
-        lineage.add(position + 1, Bars.AFTER_A_LOSS, nowMillis);
+    void disownLaterPositions(long nextIncarnation) {
+        lineage.add(position + 1, Bars.AFTER_A_LOSS, nextIncarnation);
+    }
+
+    /** Whether the last loss was accepted when the log had reached this position. */
+    public boolean wasMendedAfter(long earlier) {
+        return lineage.hasAfter(earlier, Bars.AFTER_A_LOSS, incarnation);
     }
 
     /** For a reader that follows only some tables, and stores nothing of this state. */

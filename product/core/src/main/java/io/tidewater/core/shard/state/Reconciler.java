@@ -1,6 +1,8 @@
 package io.tidewater.core.shard.state;
 
 import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Chain;
@@ -14,11 +16,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +50,8 @@ public final class Reconciler {
     private final Set<TableName> vanished = new TreeSet<>();
     private final Set<TableName> holed = new TreeSet<>();
     private final Set<TableName> ahead = new TreeSet<>();
+    private final SortedMap<TableName, Retention.ByName> retentions = new TreeMap<>();
+    private final Map<Tablet, TableDefinition> formerDefinitions = new LinkedHashMap<>();
 
     /** Changes the manifests, of which those of the {@code woundBack} shards may lack their ends. */
     public Reconciler(List<Manifest> manifests, Set<ShardId> woundBack, long nowMillis) {
@@ -67,7 +75,20 @@ public final class Reconciler {
         manifests.stream()
                 .filter(manifest -> woundBack.contains(manifest.shard()))
                 .flatMap(manifest -> manifest.tablets().stream())
-                .forEach(Reconciler::fenceWriters);
+                .forEach(tablet -> {
+                    fenceWriters(tablet);
+                    turnOffRetention(tablet);
+                });
+    }
+
+    /** The lost part of the log may have turned it off or made it longer, and rows may have been stored since that it would remove. */
+    private void turnOffRetention(Tablet tablet) {
+        TableDefinition table = tablet.definition();
+        Retention retention = table.rules().retention();
+        if (tablet.isHome() && !tablet.isDropped() && retention != null) {
+            retentions.put(table.name(), retention.namedIn(table.schema()));
+            tablet.adoptRules(table.revised(table.rules().withRetention(null)).rules());
+        }
     }
 
     /** The lost part of the log may have committed a staged part or let go of it, and its files may be gone since. */
@@ -143,6 +164,24 @@ public final class Reconciler {
         return ahead;
     }
 
+    /** The retentions that have been turned off. */
+    public SortedMap<TableName, Retention.ByName> retentions() {
+        return retentions;
+    }
+
+    /**
+     * Gives a new version to each home that has taken later schemas from another tablet, since its base table lacks them.
+     *
+     * @param alter stores that version, given the home and the definition that it had
+     */
+    public void updateBases(BiFunction<Tablet, TableDefinition, BaseTable> alter) {
+        formerDefinitions.forEach((home, former) -> {
+            if (!home.isDropped()) {
+                home.rebase(alter.apply(home, former));
+            }
+        });
+    }
+
     /**
      * The state from which a shard carries on, with no owner, once its log is barred at position {@code bar}. What mending
      * let go of is not garbage, since it may be the last copy of a row.
@@ -158,7 +197,7 @@ public final class Reconciler {
         } else {
             manifest.ledger().endEpoch(nowMillis, !manifest.tablets().isEmpty());
         }
-        manifest.disownLaterPositions(nowMillis);
+        manifest.disownLaterPositions(nextIncarnation());
         Snapshot mended = manifest.snapshot();
         Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
         long position = Math.max(bar + LEAP, positionByClock(nowMillis));
@@ -222,12 +261,16 @@ public final class Reconciler {
     private void matchHomes(Manifest manifest) {
         for (Tablet tablet : List.copyOf(manifest.tablets())) {
             TableDefinition table = tablet.definition();
-            if (tabletOf(holderOf(table, 0), table, 0) == null) {
+            Tablet home = tabletOf(holderOf(table, 0), table, 0);
+            if (home == null) {
                 vanished.add(table.name());
                 manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
                 // The home too, or a late copy of the creation would make a table whose other tablets have tombstones.
                 holderOf(table, 0).remove(new LogRecord.Remove(table.name(), table.id(), 0, List.of()));
             } else {
+                if (table.schemaId() > home.definition().schemaId()) {
+                    formerDefinitions.putIfAbsent(home, home.definition());
+                }
                 holderOf(table, 0).install(table, 0, 0);
             }
         }

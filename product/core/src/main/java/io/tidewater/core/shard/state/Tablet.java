@@ -283,8 +283,13 @@ public final class Tablet {
 
     /** See {@link Reconciler}. */
     void branchTimeline(long nowMillis) {
+        BaseTable base = home().base();
+        rebase(base.on(base.timeline().branched(definition, nowMillis)));
+    }
+
+    /** See {@link Reconciler}. */
+    void rebase(BaseTable base) {
         Home old = home();
-        BaseTable base = old.base().on(old.base().timeline().branched(definition, nowMillis));
         home = new Home(base, old.published(), old.installedSchemas(), old.dropped());
     }
 

@@ -1,0 +1,113 @@
+"""A backup that exits with 0 can be restored, and a restore that does is exact."""
+
+import pytest
+
+from frail import FrailCluster
+from repairs import NO_PACKS, TABLE, Writer, create, delete, notes, post, stop_nodes
+from test_backup import NEW, VAULT, connect, keys, kill_at, objects, on_key, refusal, serve
+
+CLUSTER = "s3://lake/frail"
+BACK_UP = ("backup", "--to", VAULT)
+
+
+@pytest.mark.parametrize("source", [VAULT, CLUSTER])
+def test_a_finished_restore_is_not_repeated_once_its_source_has_changed(frail: FrailCluster, source: str) -> None:
+    def restore(place: str) -> tuple[str, ...]:
+        return "restore", "--from", source, "--store", f"{NEW}-{place}"
+
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("first")
+    stop_nodes(frail)
+    frail.run(*BACK_UP)
+    unfinished = {"begun": r"\.pack$", "copied": "/snapshots/"}
+    finished = {"finished": "/identity$", "opening": "/cluster$"}
+    for place, path in (unfinished | finished).items():
+        kill_at(frail, path, *restore(place))
+    assert frail.json(*restore("whole"))["rows"] == frail.json(*restore("whole"))["rows"] == 1
+
+    frail.start_nodes()
+    Writer(frail).append("second")
+    stop_nodes(frail)
+    frail.run(*BACK_UP)
+
+    for place in (*finished, "whole"):
+        assert "an earlier state" in refusal(frail, *restore(place))
+    for place in unfinished:
+        frail.run(*restore(place))
+        serve(frail, f"{NEW}-{place}")
+        assert notes(frail) == ["first", "second"]
+        stop_nodes(frail)
+
+
+def test_a_backup_replaces_each_of_its_copies_that_is_damaged(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    create(frail)
+    writer = Writer(frail)
+    writer.append("merged")
+    post(frail, f"{TABLE}/checkpoint")
+    writer.append("logged")
+    with connect(frail) as client:
+        part = client.stage(TABLE, [{"note": "staged"}])
+    stop_nodes(frail)
+    frail.run(*BACK_UP)
+
+    for damage in (lambda data: data[: len(data) // 2], lambda data: data[:20] + bytes([data[20] ^ 1]) + data[21:]):
+        copies = objects(frail, "vault/files/")
+        for key, data in copies.items():
+            on_key(frail, "PUT", key, damage(data))
+        report = frail.json(*BACK_UP)
+        assert sorted(objects(frail, "vault/files/").values()) == sorted(copies.values())
+        assert report["copies_replaced"] == len(copies)
+
+    paths: list[str] = []
+    frail.proxy.mischief = lambda request: paths.append(request.path)
+    frail.run(*BACK_UP, "--trust-copies")
+    assert not [path for path in paths if path.endswith((".parquet", ".pack"))]
+
+    frail.run("restore", "--from", VAULT, "--store", NEW)
+    serve(frail, NEW)
+    with connect(frail) as client, client.transaction(TABLE, "load") as out:
+        out.commit("done", parts=[part])
+    assert notes(frail) == ["logged", "merged", "staged"]
+
+
+def test_a_staged_part_is_never_left_out_in_silence(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    before = set(frail.keys("tables/"))
+    with connect(frail) as client:
+        client.stage(TABLE, [{"note": "staged"}])
+    stop_nodes(frail)
+    frail.run(*BACK_UP)
+    copies = keys(frail, "vault/files/")
+    delete(frail, set(frail.keys("tables/")) - before)
+
+    frail.run(*BACK_UP)
+    assert keys(frail, "vault/files/") == copies
+    assert "the cluster is damaged" in refusal(frail, "backup", "--to", f"{VAULT}-2")
+
+    on_key(frail, "DELETE", next(key for key in copies if key.endswith(".parquet")))
+    assert b"the staged part" in frail.run("restore", "--from", VAULT, "--store", NEW, expect=1).stdout
+
+
+def test_a_restore_says_what_falling_back_to_an_earlier_version_costs(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("kept")
+    with connect(frail) as client:
+        client.checkpoint(TABLE)
+        client.stage(TABLE, [{"note": "staged"}])
+        client.add_column(TABLE, "more", "long")
+        version = client.checkpoint(TABLE).metadata_location.removeprefix(f"{CLUSTER}/")
+    stop_nodes(frail)
+    content = frail.on_object("GET", version)
+    delete(frail, [version])
+    restore = ("restore", "--from", CLUSTER, "--store", NEW)
+
+    said = frail.run(*restore, expect=1).stdout.decode()
+
+    assert all(words in said for words in (version, "1 staged part", "bad_position"))
+    frail.run(*restore, "--yes")
+    frail.on_object("PUT", version, content)
+    assert "went on without" in refusal(frail, *restore)
