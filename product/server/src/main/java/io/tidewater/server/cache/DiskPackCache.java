@@ -17,17 +17,20 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Packs as files, of which the spare ones go first, and then the oldest. Nothing need be durable, because the cache starts
- * empty and readers check what they get. Any trouble with the disk only turns into misses.
+ * empty and checks what it reads. Any trouble with the disk only turns into misses.
  */
 public final class DiskPackCache implements PackCache, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskPackCache.class);
@@ -50,11 +53,15 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     /** A channel copies through a native buffer of the transfer's size, and each thread keeps its largest. */
     private static final int TRANSFER_BYTES = 256 << 10;
 
-    private record Cached(Path file, long size, boolean spare) {}
+    private record Cached(Path file, long size, PackSums sums, boolean spare) {}
 
     private final Path directory;
     private final long capacity;
     private final @Nullable FileChannel lock;
+
+    /** In each file's name, since the lock does not keep another node out once somebody has cleared the folder. */
+    private final UUID run = UUID.randomUUID();
+
     private final AtomicLong nextFile = new AtomicLong();
     private final Executor flusher = new ThreadPoolExecutor(
             0,
@@ -78,15 +85,21 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     /**
      * Takes the directory for this process alone, and removes the packs that an earlier run left there. If the disk does not
-     * allow that, the cache holds nothing.
+     * allow that, or hangs, the cache holds nothing.
      *
      * @throws IOException if another node has the directory
      */
     public DiskPackCache(Path directory, long capacity) throws IOException {
         this.directory = directory;
-        this.lock = take(directory);
-        this.capacity = lock == null ? -1 : capacity;
         this.disk = new DiskCalls();
+        var isAnothers = new AtomicBoolean();
+        this.lock = disk.get(() -> take(directory, isAnothers), Optional.<FileChannel>empty())
+                .orElse(null);
+        this.capacity = lock == null ? -1 : capacity;
+        if (isAnothers.get()) {
+            disk.close();
+            throw new IOException("another node is using " + directory);
+        }
     }
 
     @Override
@@ -119,7 +132,8 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         if (length > capacity || holds(key)) {
             return false;
         }
-        var cached = new Cached(directory.resolve(nextFile.incrementAndGet() + ".pack"), length, spare);
+        Path file = directory.resolve(run + "-" + nextFile.incrementAndGet() + ".pack");
+        var cached = new Cached(file, length, new PackSums(pieces, length), spare);
         var displaced = new ArrayList<Cached>();
         boolean fits = reserve(cached, freeOnDisk(), displaced);
         displaced.forEach(this::delete);
@@ -170,7 +184,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
                         && range.offset() >= 0
                         && range.length() >= 0
                         && range.offset() + range.length() <= cached.size()
-                ? read(range.key(), cached.file(), range.offset(), range.length())
+                ? read(range.key(), cached, range.offset(), range.length())
                 : Optional.empty();
     }
 
@@ -257,19 +271,25 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         }
     }
 
-    private Optional<byte[]> read(String key, Path file, long offset, int length) {
-        var bytes = new byte[length];
+    private Optional<byte[]> read(String key, Cached cached, long offset, int length) {
+        Path file = cached.file();
+        long start = cached.sums().startOfChunkAt(offset);
+        var bytes = new byte[Math.toIntExact(cached.sums().endOfChunkBefore(offset + length) - start)];
         try {
             FileChannel channel = channels.get(file);
-            for (int done = 0; done < length; ) {
+            for (int done = 0; done < bytes.length; ) {
                 int count = channel.read(
-                        ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done)), offset + done);
+                        ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, bytes.length - done)), start + done);
                 if (count < 0) {
                     throw new IOException(file + " was cut short");
                 }
                 done += count;
             }
-            return Optional.of(bytes);
+            if (!cached.sums().match(start, bytes)) {
+                throw new IOException(file + " has changed");
+            }
+            int from = (int) (offset - start);
+            return Optional.of(length == bytes.length ? bytes : Arrays.copyOfRange(bytes, from, from + length));
         } catch (ClosedChannelException e) {
             // Closed under us by an eviction or by another reader's interrupt. The file may still be good.
             channels.invalidate(file);
@@ -297,7 +317,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         }
     }
 
-    private static @Nullable FileChannel take(Path directory) throws IOException {
+    private static Optional<FileChannel> take(Path directory, AtomicBoolean isAnothers) {
         FileChannel channel = null;
         try {
             channel = FileChannel.open(Files.createDirectories(directory).resolve("lock"), CREATE, WRITE);
@@ -305,15 +325,14 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
                 throw new OverlappingFileLockException();
             }
             deletePacks(directory);
-            return channel;
+            return Optional.of(channel);
         } catch (OverlappingFileLockException e) {
-            closeQuietly(channel);
-            throw new IOException("another node is using " + directory, e);
+            isAnothers.set(true);
         } catch (IOException e) {
-            closeQuietly(channel);
             LOG.warn("Running without a cache, so packs will be read from the store: {}", e.toString());
-            return null;
         }
+        closeQuietly(channel);
+        return Optional.empty();
     }
 
     private static void closeQuietly(@Nullable FileChannel channel) {

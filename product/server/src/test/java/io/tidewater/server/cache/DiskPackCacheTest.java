@@ -95,7 +95,7 @@ class DiskPackCacheTest {
             cache.put("cut", pack(0, 100));
             Files.write(packFiles().getFirst(), new byte[10]);
             // A directory where the next file should go makes the write fail, as a full disk would.
-            Files.createDirectory(dir.resolve("2.pack"));
+            Files.createDirectory(Path.of(packFiles().getFirst().toString().replaceFirst("1\\.pack$", "2.pack")));
             cache.put("unwritten", pack(1, 100));
 
             assertThat(cache.read("cut", 0, 100)).isEmpty();
@@ -137,7 +137,7 @@ class DiskPackCacheTest {
     void aDiskThatHangsOnlyMakesMissesUntilItAnswersAgain() throws Exception {
         try (var cache = new DiskPackCache(dir, 1000)) {
             cache.put("stuck", pack(0, 100));
-            Path file = dir.resolve("1.pack");
+            Path file = packFiles().getFirst();
             Files.delete(file);
             assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
                     .isZero();
@@ -153,6 +153,57 @@ class DiskPackCacheTest {
                 cache.put("later", pack(2, 100));
             }
             assertThat(cache.read("later", 0, 100)).contains(pack(2, 100));
+        }
+    }
+
+    @Test
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aDiskThatHangsFromTheStartLeavesTheCacheEmpty() throws Exception {
+        assertThat(new ProcessBuilder("mkfifo", dir.resolve("lock").toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        try (var cache = new DiskPackCache(dir, 1000)) {
+            cache.put("pack", pack(0, 100));
+
+            assertThat(cache.holds("pack")).isFalse();
+        }
+    }
+
+    @Test
+    void twoNodesThatComeToShareAFolderNeverTouchEachOthersPacks() throws IOException {
+        try (var first = new DiskPackCache(dir, 1000)) {
+            first.put("payments", pack(0, 100));
+            Files.delete(packFiles().getFirst());
+            Files.delete(dir.resolve("lock"));
+            try (var second = new DiskPackCache(dir, 1000)) {
+                second.put("clicks", pack(1, 100));
+
+                assertThat(first.read("payments", 0, 100)).isEmpty();
+                assertThat(second.read("clicks", 0, 100)).contains(pack(1, 100));
+            }
+        }
+    }
+
+    @Test
+    void aRangeIsThePacksOwnBytesOrAMissWhateverIsWrittenOverItsOpenFile() throws IOException {
+        var random = new Random(1);
+        try (var cache = new DiskPackCache(dir, 1_000_000)) {
+            for (int round = 0; round < 200; round++) {
+                byte[] pack = pack(round, 1 + random.nextInt(70_000));
+                int cut = random.nextInt(pack.length);
+                int from = random.nextInt(pack.length);
+                int to = random.nextInt(from, pack.length) + 1;
+                cache.putSpare("pack", List.of(Arrays.copyOf(pack, cut), Arrays.copyOfRange(pack, cut, pack.length)));
+                assertThat(cache.read("pack", from, to - from)).contains(Arrays.copyOfRange(pack, from, to));
+
+                pack[random.nextInt(from, to)] ^= 1;
+                Files.write(packFiles().getFirst(), pack);
+
+                assertThat(cache.read("pack", from, to - from).isPresent()).isFalse();
+                assertThat(cache.sizeBytes()).isZero();
+            }
         }
     }
 
