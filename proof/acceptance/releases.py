@@ -1,7 +1,6 @@
 """Builds of other releases than this checkout's. Run this file to make them ahead of the tests."""
 
 import fcntl
-import os
 import shutil
 import subprocess
 from pathlib import Path

@@ -1,9 +1,12 @@
 """Tokens, certificates and authorities are replaced under nodes that keep running."""
 
+import json
+import socket
 import ssl
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -105,3 +108,44 @@ def test_a_node_that_has_replaced_everything_works_with_one_that_never_knew_the_
         with tw.stream("renewed.rows", "job") as stream:
             stream.append([{"id": 7}])
         assert through_other.checkpoint("renewed.rows").to_arrow().to_pylist() == [{"id": 7}]
+
+
+@pytest.mark.parametrize("rights", ["", f"read other {OLD}"], ids=["removed", "lowered"])
+def test_a_token_that_loses_its_rights_loses_the_requests_that_it_has_begun(secured: Secured, rights: str) -> None:
+    trust = ssl.create_default_context(cafile=secured.folder / "tls-ca")
+
+    def begin(token: str, route: str, body: bytes) -> HTTPSConnection:
+        """Sends all but the body, and waits until the node has admitted the request."""
+        connection = HTTPSConnection(secured.url.removeprefix("https://"), context=trust, timeout=120)
+        secured.running.callback(connection.close)
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Expect": "100-continue"}
+        connection.request("POST", f"/v1/tables/web.notes/{route}", None, headers | {"Content-Length": str(len(body))})
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
+        assert connection.sock.recv(100).startswith(b"HTTP/1.1 100")
+        return connection
+
+    secured.admit("first", OLD, NEW)
+    with secured.client(NEW) as tw, secured.client(SPARE) as spare:
+        wait_until(lambda: not is_refused(tw), "the second token")
+        tw.create_table("web.notes", {"id": "int64", "note": "string"})
+        with tw.stream("web.notes", "job") as stream:
+            stream.append([{"id": number, "note": "x" * 1000} for number in range(40_000)])
+        bodies = {"rows": b'[{"id": -1}]', "delete": b'{"where": "id >= 0"}', "scan": b'{"format": "csv"}'}
+        begun = {route: begin(OLD, route, body) for route, body in bodies.items()}
+        sound, reading = begin(NEW, "rows", bodies["rows"]), begin(OLD, "scan", bodies["scan"])
+        reading.send(bodies["scan"])
+        paused = reading.getresponse()
+
+        lines = ["node * first-0123456789abcdef", f"admin * {NEW}", f"admin * {SPARE}", rights]
+        (secured.folder / "tokens-file").write_text("\n".join(lines))
+        wait_until(lambda: not is_refused(spare), "the changed tokens")
+
+        for route, connection in begun.items():
+            with pytest.raises((OSError, HTTPException)):
+                connection.send(bodies[route])
+                connection.getresponse()
+        with pytest.raises((OSError, HTTPException)):
+            paused.read()
+        sound.send(bodies["rows"])
+        assert json.load(sound.getresponse())["rows"] == 1
+        assert tw.scan("web.notes").count() == 40_001

@@ -113,9 +113,10 @@ final class Exposure {
         settings.find(Options.TOKENS_FILE)
                 .ifPresent(file -> follow(watch, List.of(file), texts -> {
                     Tokens next = Tokens.parse(file, texts.getFirst());
+                    // First, or a new token's request could be admitted and then cut.
+                    connections.keepOnly(next.grants());
                     tokens = next;
                     renewTowardsPeers();
-                    connections.keepOnly(next.grants());
                 }));
         settings.find(Options.TLS_CA)
                 .ifPresent(file -> follow(watch, List.of(file), _ -> {

@@ -66,6 +66,9 @@ public final class Connections {
     /** A WebSocket shows its token only once, so its rights are remembered here. */
     private final Map<Channel, Admitted> admitted = new ConcurrentHashMap<>();
 
+    /** The rights of each plain connection's latest request, which may run for hours after it was admitted. */
+    private final Map<Channel, Grant> requests = new ConcurrentHashMap<>();
+
     private volatile Predicate<Grant> stands = _ -> true;
 
     private record Admitted(Grant grant, Upgraded socket, boolean isClients) {}
@@ -100,10 +103,11 @@ public final class Connections {
         return shed.sum();
     }
 
-    /** Closes the WebSockets whose tokens have gone, or now have other rights. Their clients dial again, and are judged afresh. */
+    /** Closes the connections whose tokens have gone, or now have other rights. Their clients dial again, and are judged afresh. */
     public void keepOnly(Set<Grant> grants) {
         stands = grants::contains;
         admitted.forEach(this::closeIfRevoked);
+        requests.forEach(this::cutIfRevoked);
     }
 
     /** Closes clients' WebSockets one after another, so that other nodes do not get their handshakes all at once. It blocks. */
@@ -119,6 +123,20 @@ public final class Connections {
     private void closeIfRevoked(Channel channel, Admitted one) {
         if (!stands.test(one.grant())) {
             channel.eventLoop().execute(one.socket()::close);
+        }
+    }
+
+    private void cutIfRevoked(Channel channel, Grant grant) {
+        if (!stands.test(grant)) {
+            cut(channel);
+        }
+    }
+
+    /** Closing the connection in the usual way would wait for its reader to take what has been written. */
+    static void cut(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
         }
     }
 
@@ -159,10 +177,12 @@ public final class Connections {
         private record Candidate(BooleanSupplier idle, BooleanSupplier atWork, Runnable close) {}
 
         void opened(HttpConnection connection) {
-            Attribute<Long> began = ((ConnectionBase) connection).channel().attr(SHAKING_HANDS);
+            Channel channel = ((ConnectionBase) connection).channel();
+            Attribute<Long> began = channel.attr(SHAKING_HANDS);
             BooleanSupplier atWork = () -> began.get() != null && System.nanoTime() - began.get() < AT_WORK.toNanos();
             candidates.put(connection, new Candidate(() -> true, atWork, connection::close));
             connection.closeHandler(_ -> candidates.remove(connection));
+            channel.closeFuture().addListener(_ -> requests.remove(channel));
             if (open.get() > limit) {
                 shedOneFor(connection);
             }
@@ -177,9 +197,19 @@ public final class Connections {
             }
         }
 
+        /** The connection is cut if these rights are taken away before its next request. */
+        void granted(HttpConnection connection, Grant grant) {
+            Channel channel = ((ConnectionBase) connection).channel();
+            if (channel.isOpen()) {
+                requests.put(channel, grant);
+                cutIfRevoked(channel, grant);
+            }
+        }
+
         void upgraded(HttpConnection connection, Channel channel, Upgraded socket, Grant grant) {
             var one = new Admitted(grant, socket, candidates.containsKey(connection));
             admitted.put(channel, one);
+            requests.remove(channel);
             closeIfRevoked(channel, one);
             candidates.replace(
                     connection,

@@ -82,6 +82,12 @@ public final class Dispatch {
                 .answer(Answer.json(pathExists ? 405 : 404, failure));
     }
 
+    private Grant admit(HttpServerRequest request, Connections.OfLoop connections) {
+        Grant grant = gate.admit(request);
+        connections.granted(request.connection(), grant);
+        return grant;
+    }
+
     private void start(
             HttpServerRequest request,
             Endpoint endpoint,
@@ -90,8 +96,8 @@ public final class Dispatch {
         var exchange = new Exchange(request, pathValues, endpoint.refusal(), budget, connections);
         try {
             switch (endpoint.entry()) {
-                case COUNTED, GZIP_TOO -> exchange.readBodyFor(gate.admit(request), endpoint);
-                case UNCOUNTED -> exchange.skipBodyFor(gate.admit(request), endpoint.handler());
+                case COUNTED, GZIP_TOO -> exchange.readBodyFor(admit(request, connections), endpoint);
+                case UNCOUNTED -> exchange.skipBodyFor(admit(request, connections), endpoint.handler());
                 case OPEN -> exchange.skipBodyFor(Grant.NOTHING, endpoint.handler());
             }
         } catch (RuntimeException e) {

@@ -170,15 +170,8 @@ public final class Exchange implements Requester {
     public void answerInTime(Answer answer, Runnable left) {
         Duration time = timeToSend(answer.body().length);
         eventLoop().execute(() -> {
-            // Closing the connection would wait for the answer to be taken.
             long timer = context.owner()
-                    .setTimer(
-                            time.toMillis(),
-                            _ -> ((ConnectionBase) request.connection())
-                                    .channel()
-                                    .pipeline()
-                                    .firstContext()
-                                    .close());
+                    .setTimer(time.toMillis(), _ -> Connections.cut(((ConnectionBase) request.connection()).channel()));
             send(answer, null).onComplete(_ -> {
                 context.owner().cancelTimer(timer);
                 left.run();
