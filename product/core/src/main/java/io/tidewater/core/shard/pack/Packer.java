@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Packer {
     private static final int CHECKS_PER_INTERVAL = 32;
 
-    /** A log that has no rows is not worth a snapshot until it is this long, or may still hold rows that were removed. */
+    /** A log that holds no rows is not worth a snapshot until it is this long. */
     private static final int IDLE_LOG_OBJECTS = 32;
 
     private static final long SHORT_LOG_BYTES = 1 << 20;
@@ -151,9 +151,12 @@ public final class Packer {
                 ? due || memory.isShort()
                 : due
                         && (trimming != null
-                                || manifest.lastRemovalPosition() > snapshotPosition
+                                || manifest.rowlessFrom() > snapshotPosition
                                 || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
-            return pack();
+            // The object at a snapshot's position stays, so that must not be one with refused rows.
+            return hasRows || manifest.rowlessFrom() <= manifest.position()
+                    ? pack()
+                    : context.log().barrier(ShardLog.Pace.GATHER).thenCompose(_ -> pack());
         }
         dueNanos += due ? interval : 0;
         return due && mayBeUntrimmed ? finishTrim() : Futures.done();

@@ -83,7 +83,7 @@ public final class Manifest implements LogState {
     private long position;
     private long epoch;
     private long writtenAtMillis;
-    private long lastRemovalPosition;
+    private long rowlessFrom;
     private @Nullable Long promisedUntilMillis;
     private long rowsAdded;
     private LogRecord.@Nullable Claim claim;
@@ -176,8 +176,21 @@ public final class Manifest implements LogState {
         var outcomes = new ArrayList<Outcome>(object.records().size());
         for (LogRecord record : object.records()) {
             outcomes.add(apply(record));
+            rowlessFrom = Math.max(rowlessFrom, rowlessAfter(record));
         }
         return outcomes;
+    }
+
+    /**
+     * A trim keeps the object at its snapshot's position, which a replay does not read. So the records by which rows leave memory
+     * count too: they also follow the rows in a split's snapshots.
+     */
+    private long rowlessAfter(LogRecord record) {
+        return switch (record) {
+            case LogRecord.Append append -> append.rows() > 0 ? position + 1 : 0;
+            case LogRecord.Packed _, LogRecord.Merged _, LogRecord.Published _, LogRecord.Remove _ -> position;
+            default -> 0;
+        };
     }
 
     private Outcome apply(LogRecord record) {
@@ -305,10 +318,6 @@ public final class Manifest implements LogState {
                         tablet.staged().remove(batch);
                         garbage.addFile(batch.listKey());
                     }
-                }
-                if (published.base().purgeAtMillis() != null
-                        && published.added().isEmpty()) {
-                    lastRemovalPosition = position;
                 }
                 published.uploads().forEach(ledger::commit);
                 published.obsolete().forEach(garbage::addFile);
@@ -698,9 +707,9 @@ public final class Manifest implements LogState {
         return chain;
     }
 
-    /** The last position since its snapshot that may have removed rows. The log before it may still hold them. */
-    public long lastRemovalPosition() {
-        return lastRemovalPosition;
+    /** The log may hold rows, even refused or removed ones, until it has a snapshot at this position or a later one. */
+    public long rowlessFrom() {
+        return rowlessFrom;
     }
 
     /** No receipt that any owner has given so far lasts longer, whatever that owner's clock and settings were. */
