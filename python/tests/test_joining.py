@@ -105,3 +105,36 @@ def test_a_bad_batch_takes_no_earlier_one_with_it() -> None:
     failures = [(each.code, each.message) for each in outcomes if isinstance(each, TidewaterError)]
     assert failures == [(ErrorCode.BAD_ROWS, "row 0")] * 2
     assert node.stored[-1] == ([4, 5], "d")
+
+
+def test_millions_of_nearly_empty_rows_are_joined() -> None:
+    batch = Encoder(pa.schema({"n": pa.int64()})).encode([{"n": None}] * 256)
+
+    assert batch is not None
+    assert bytes(join([batch] * 8192).rows) == b"\x80\x80\x80\x01" + b"\1" + b"\xff" * (1 << 18)
+
+
+def test_batches_that_cannot_be_joined_are_sent_singly(monkeypatch: pytest.MonkeyPatch) -> None:
+    def run_out_of_memory(_: object) -> Batch:
+        raise MemoryError
+
+    monkeypatch.setattr("tidewater._pipeline.join", run_out_of_memory)
+    node = SlowNode(10)
+
+    assert write_each_second(node, BATCHES) == [101, 102, 103, 103, 105]
+    assert [values for values, _ in node.stored] == [values for values, _ in BATCHES]
+
+
+def test_a_batch_that_cannot_be_sent_fails_with_those_behind_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    send = Router.call
+
+    def send_only_the_first(router: Router, call: Message, *_: object) -> asyncio.Future[Message]:
+        if call.get("sequence", 0) > 1:
+            raise MemoryError
+        return send(router, call)
+
+    monkeypatch.setattr(Router, "call", send_only_the_first)
+    first, *others = write_each_second(SlowNode(10), BATCHES)
+
+    assert first == 101
+    assert [isinstance(each, TidewaterError) and "MemoryError" in str(each) for each in others] == [True] * 4

@@ -15,7 +15,10 @@ import pytest
 import tidewater
 from tidewater import Client, TidewaterError
 
-WRITE_PATH = {str(Path(tidewater.__file__).with_name(name)) for name in ("_stream.py", "_outbox.py")}
+WRITE_PATH = {
+    str(Path(tidewater.__file__).with_name(name))
+    for name in ("_stream.py", "_outbox.py", "_transaction.py", "_parts.py")
+}
 
 
 class Preempted(Exception):

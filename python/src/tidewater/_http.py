@@ -127,6 +127,8 @@ class Http:
                     raise _refusal(address, refused.status, b"") from None
             # The library drops the body of a refused upgrade, which says what is wrong with the token.
             async with self._session.get(url, allow_redirects=False) as response:
+                if response.status == 400:
+                    raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} has only just learnt of the token")
                 raise _refusal(address, response.status, await response.read())
 
     async def post(self, address: str, path: str, body: bytes) -> aiohttp.ClientResponse:

@@ -108,9 +108,6 @@ _DIGITS = bytes.maketrans(b"\0\1", b"01")
 
 
 def varints(numbers: list[int]) -> bytes:
-    if not numbers or max(numbers) < 0x80:
-        return bytes(numbers)
-    _require(sum(numbers) <= _MOST_BYTES)
     encoded = bytearray()
     for number in numbers:
         while number >= 0x80:
@@ -118,6 +115,14 @@ def varints(numbers: list[int]) -> bytes:
             number >>= 7
         encoded.append(number)
     return bytes(encoded)
+
+
+def _lengths(values: list[Any]) -> bytes:
+    lengths = list(map(len, values))
+    if not lengths or max(lengths) < 0x80:
+        return bytes(lengths)
+    _require(sum(lengths) <= _MOST_BYTES)
+    return varints(lengths)
 
 
 def _of_class(kind: type, values: list[Any]) -> list[Any]:
@@ -132,7 +137,7 @@ def _fixed(code: str, numbers: Sequence[Any]) -> bytes:
 
 
 def _variable(values: list[bytes]) -> bytes:
-    return varints(list(map(len, values))) + b"".join(values)
+    return _lengths(values) + b"".join(values)
 
 
 def _doubles(values: list[Any]) -> bytes:
@@ -194,7 +199,7 @@ def _decimals_of(arrow: pa.DataType) -> _Values:
 
 
 def _lists_of(element: _Column) -> _Values:
-    return lambda values: varints(list(map(len, _of_class(list, values)))) + element.encode(list(chain(*values)))
+    return lambda values: _lengths(_of_class(list, values)) + element.encode(list(chain(*values)))
 
 
 def _maps_of(arrow: pa.DataType) -> _Values:
@@ -203,7 +208,7 @@ def _maps_of(arrow: pa.DataType) -> _Values:
     has_plain_keys = pa.types.is_string(arrow.key_type) or pa.types.is_integer(arrow.key_type)
 
     def encode(values: list[Any]) -> bytes:
-        lengths = varints(list(map(len, _of_class(dict, values))))
+        lengths = _lengths(_of_class(dict, values))
         _require(has_plain_keys or not any(values))
         return lengths + keys.encode(list(chain(*values))) + items.encode(list(chain(*map(dict.values, values))))
 

@@ -5,7 +5,7 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, groupby, islice
 from typing import Any, NamedTuple, Self
 
 import pyarrow as pa
@@ -14,6 +14,7 @@ from ._batches import Batch, divide, encode, least_bytes, stream_of
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, OnRejected
 from ._gaining import WriterColumns
+from ._iterables import named_values
 from ._protocol import Message
 from ._session import Session
 from ._tables import Table
@@ -68,6 +69,8 @@ class PartWriter:
     def __init__(self, session: Session, table: Table, fitter: Fitter, token: int) -> None:
         self.rows = 0
         self.batches = 0
+        # It rises before each change, so an append that fails and leaves it alone has done no harm.
+        self.changes = 0
         self._session = session
         self._fitter = fitter.latest
         self._id = str(uuid.uuid4())
@@ -80,12 +83,14 @@ class PartWriter:
         """Each piece is encoded at once, since a table may share memory with arrays that the job changes later."""
         for fitted in self._fit(rows):
             if self._fitter is not self._fitter.latest:
+                fitted = (latest := self._fitter.latest).moved_here(fitted)
+                self.changes += 1
                 self._send_held()
-                self._fitter = self._fitter.latest
-                fitted = self._fitter.moved_here(fitted)
+                self._fitter = latest
             for piece in divide(fitted) if fitted.num_rows else ():
                 batch = next(encode(piece, divisible=False))
                 weight = max(len(batch.rows), least_bytes(piece))
+                self.changes += 1
                 self.rows += piece.num_rows
                 if self._weight + weight > BATCH_BYTES:
                     self._send_held()
@@ -125,18 +130,25 @@ class PartWriter:
         self._weight = max(len(self._held[0].rows), least_bytes(whole))
 
     def _fit(self, rows: Any) -> Iterator[pa.Table]:
-        """What is not in memory yet, such as a reader or a generator, is read a little at a time."""
+        """What is not in memory yet, such as a reader or a generator, is read a little at a time.
+
+        It is a generator, since `map` would take a handler's StopIteration for the end of the rows.
+        """
         if hasattr(rows, "__arrow_c_stream__"):
-            return map(self._fitter.fit, [rows] if _is_in_memory(rows) else _tables_of(rows))
-        are_dicts = isinstance(rows, list | tuple) and not (rows and hasattr(rows[0], "__arrow_c_stream__"))
+            for piece in [rows] if _is_in_memory(rows) else _tables_of(rows):
+                yield self._fitter.fit(piece)
+            return
+        are_dicts = isinstance(rows, list | tuple) and not any(map(_is_frame, rows))
         if isinstance(rows, Iterable) and not isinstance(rows, Mapping | str | bytes) and not are_dicts:
-            return self._fit_each(iter(rows))
-        return map(self._fitter.fit, [rows])
+            for _, alike in groupby(rows, _is_frame):
+                yield from self._fit_each(alike)
+        else:
+            yield self._fitter.fit(rows)
 
     def _fit_each(self, items: Iterator[Any]) -> Iterator[pa.Table]:
         count, before = _FIRST_DICTS, 0
         for first in items:
-            if hasattr(first, "__arrow_c_stream__"):
+            if _is_frame(first):
                 yield from self._fit(first)
                 continue
             try:
@@ -148,6 +160,11 @@ class PartWriter:
             yield fitted
             before += count
             count = max(1, min(_MOST_DICTS, 4 * count, count * BATCH_BYTES // 4 // max(1, fitted.nbytes)))
+
+
+def _is_frame(item: Any) -> bool:
+    """A pandas Series exports Arrow too, but one that is indexed by names is a row."""
+    return hasattr(item, "__arrow_c_stream__") and named_values(item) is None
 
 
 def _is_in_memory(rows: Any) -> bool:

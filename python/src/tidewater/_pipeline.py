@@ -137,7 +137,11 @@ class Pipeline:
                 return
             slot = self._take_next()
             slot.joinable, slot.sent_at = False, self._now()
-            slot.attempt = self._router.call(slot.call, partial(self._retried, slot))
+            try:
+                slot.attempt = self._router.call(slot.call, partial(self._retried, slot))
+            except Exception as failure:
+                slot.attempt = asyncio.Future()
+                slot.attempt.set_exception(failure)
             slot.attempt.add_done_callback(partial(self._answered, slot, not self._under_way))
             self._under_way.append(slot)
 
@@ -161,7 +165,13 @@ class Pipeline:
             size += len(later.batch.rows)
             parts.append(self._unsent.popleft())
         self._unsent_bytes -= size
-        return first if len(parts) == 1 else _joined(parts)
+        try:
+            return first if len(parts) == 1 else _joined(parts)
+        except Exception:
+            # Joining only saves the node some work.
+            for part in reversed(parts[1:]):
+                self._put_back(part)
+            return first
 
     def _retried(self, refused: _Slot, cause: TidewaterError) -> None:
         """What follows a refused batch would be read only to be refused too. The router sends that one again itself."""
@@ -194,12 +204,14 @@ class Pipeline:
         refusal = None if attempt.cancelled() else attempt.exception()
         if attempt is not slot.attempt:
             return
-        if not isinstance(refusal, TidewaterError):
+        if refusal is None:
             slot.stored = (acknowledged := attempt.result().get("next_offset")) == slot.next_offset
             self._last_took = self._age_of(slot)
             if not slot.stored:
                 message = f"a batch that ends at {slot.next_offset} was acknowledged as ending at {acknowledged}"
                 slot.refusal = TidewaterError(ErrorCode.INTERNAL, message)
+        elif not isinstance(refusal, TidewaterError):
+            slot.refusal = TidewaterError(ErrorCode.INTERNAL, f"sending a batch failed with {refusal!r}")
         elif refusal.code is ErrorCode.OFFSET_GAP and not sent_first:
             self._take_back_from(slot.call["sequence"])
         elif slot.parts and refusal.code in (ErrorCode.BAD_ROWS, ErrorCode.LIMIT_EXCEEDED):

@@ -73,7 +73,9 @@ class Transaction:
         self._cursor: str | None = state.get("cursor")
         self._fitter = fitter_for(session, self._table, on_rejected)
         self._rows = self._new_part()
-        self._unusable: str | None = None
+        # The lock lets in a signal handler or an `on_rejected`, so nothing may undo an end.
+        self._ended = False
+        self._unfinished: str | None = None
         self._lock = threading.RLock()
 
     @property
@@ -98,15 +100,16 @@ class Transaction:
         """
         self._check_process()
         with self._lock:
-            self._begin("an append has taken only some of its rows")
-            before = self._rows.rows
+            part = self._begin("an append has taken only some of its rows")
+            before = part.changes
             try:
-                self._rows.append(rows)
+                part.append(rows)
             except Exception:
-                if self._rows.rows == before:
-                    self._unusable = None
+                if part.changes == before:
+                    self._unfinished = None
                 raise
-            self._unusable = None
+            self._unfinished = None
+            self._refuse_if_ended_or(None)
 
     def commit(self, cursor: str | None = None, *, parts: Iterable[str] = (), replace: str | None = None) -> int:
         """Stores the rows since the last commit, these staged parts and the cursor, and returns the commit's number.
@@ -121,12 +124,12 @@ class Transaction:
         named = [part for part in map(Part.parse, [parts] if isinstance(parts, str) else parts) if part.batches]
         self._check_process()
         with self._lock:
-            self._begin("its last commit has not succeeded")
-            own, self._rows = self._rows, self._new_part()
+            own = self._begin("its last commit has not succeeded")
+            self._rows = self._new_part()
             start(self._session, self._call_to_commit(own, named, cursor, replace))()
             self._commits += 1
             self._cursor = self._cursor if cursor is None else cursor
-            self._unusable = None
+            self._unfinished = None
             return self._commits
 
     def _call_to_commit(self, own: PartWriter, named: list[Part], cursor: str | None, replace: str | None) -> Message:
@@ -153,19 +156,29 @@ class Transaction:
         if self._session.process != os.getpid():
             return False
         with self._lock:
-            left_out = self._unusable is None and self._rows.rows > 0
-            self._unusable, self._rows = "it has ended", self._new_part()
+            left_out = not self._ended and self._unfinished is None and self._rows.rows > 0
+            self._ended = True
+            self._rows = self._new_part()
             return left_out
 
     def _new_part(self) -> PartWriter:
         return PartWriter(self._session, self._table, self._fitter, self._token)
 
-    def _begin(self, unless_it_ends: str) -> None:
-        """A signal handler may raise anywhere, so each step counts as failed until it says otherwise."""
-        if self._unusable is not None:
-            why = f"{self} cannot be used: {self._unusable}. Open it again, and go by its cursor"
+    def _begin(self, unless_it_ends: str) -> PartWriter:
+        """A signal handler may raise anywhere, so each step counts as failed until it says otherwise.
+
+        It gives the rows since the last commit. The second check shows that they are not the empty part of `_end`.
+        """
+        self._refuse_if_ended_or(self._unfinished)
+        self._unfinished = unless_it_ends
+        part = self._rows
+        self._refuse_if_ended_or(None)
+        return part
+
+    def _refuse_if_ended_or(self, fault: str | None) -> None:
+        if fault := "it has ended" if self._ended else fault:
+            why = f"{self} cannot be used: {fault}. Open it again, and go by its cursor"
             raise TidewaterError(ErrorCode.BAD_REQUEST, why)
-        self._unusable = unless_it_ends
 
     def _check_process(self) -> None:
         if self._session.process != os.getpid():

@@ -157,7 +157,15 @@ final class Pipeline {
             parts.add(unsent.remove());
         }
         unsentBytes -= bytes;
-        return parts.size() == 1 ? first : join(parts);
+        try {
+            return parts.size() == 1 ? first : join(parts);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Joining only saves the node some work.
+            for (int i = parts.size() - 1; i > 0; i--) {
+                putBack(parts.get(i));
+            }
+            return first;
+        }
     }
 
     /** It leaves the stream as its parts would, with the last cursor that any of them has. */
@@ -180,7 +188,7 @@ final class Pipeline {
     @SuppressWarnings("ReferenceEquality")
     private void send(Slot slot) {
         boolean first = underWay.peek() == slot;
-        CompletableFuture<Reply.Appended> attempt = caller.call(slot.call, cause -> retried(slot, cause));
+        CompletableFuture<Reply.Appended> attempt = attempt(slot);
         slot.attempt = attempt;
         slot.joinable = false;
         slot.sentNanos = scheduler.nanoTime();
@@ -192,6 +200,14 @@ final class Pipeline {
                     }
                 },
                 scheduler);
+    }
+
+    private CompletableFuture<Reply.Appended> attempt(Slot slot) {
+        try {
+            return caller.call(slot.call, cause -> retried(slot, cause));
+        } catch (RuntimeException | OutOfMemoryError e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** What follows a refused batch would be read only to be refused too. The batch itself is sent again by the caller. */

@@ -16,6 +16,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
+import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,6 +173,27 @@ class StreamWriterTest {
                 .extracting(outcome -> outcome.getNow(null))
                 .containsExactly(1L, 2L, 3L, 3L);
         assertThat(outcomes.subList(4, 6)).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void aBatchThatCannotBeSentFailsWithThoseBehindIt() {
+        var router = new Router(List.of("a"), nodes, clock);
+        Caller starved = new Caller() {
+            @Override
+            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
+                if (call instanceof Call.Append) {
+                    throw new OutOfMemoryError("no room for a frame");
+                }
+                return router.call(call);
+            }
+        };
+        var opening = new Streams(starved, clock).open(CLICKS, "job", StreamOptions.defaults());
+        answer(new Reply.Opened(new StreamState("job", 9, 0, null, 0)));
+        var outcomes = List.of(opening.join().append(row("/")), opening.join().append(row("/next")));
+
+        clock.runFor(Duration.ZERO);
+
+        assertThat(outcomes).allMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     /** Takes batches, also from requests that the client has given up. */
