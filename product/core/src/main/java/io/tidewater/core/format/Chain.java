@@ -14,12 +14,17 @@ public record Chain(List<LogPlace> starts, List<LogPlace> stops) {
 
     /** A position beyond the log's end is taken to lie in the last segment. */
     public LogPlace placeOf(long position) {
-        for (LogPlace start : starts.reversed()) {
-            if (start.position() <= position) {
-                return start.segment().at(position);
+        // By halves, since every snapshot asks for every fence, on the loop, and each owner adds a fence and a segment.
+        int begun = 0;
+        for (int end = starts.size(); begun < end; ) {
+            int middle = (begun + end) >>> 1;
+            if (starts.get(middle).position() <= position) {
+                begun = middle + 1;
+            } else {
+                end = middle;
             }
         }
-        return Segment.FIRST.at(position);
+        return (begun == 0 ? Segment.FIRST : starts.get(begun - 1).segment()).at(position);
     }
 
     public Segment last() {

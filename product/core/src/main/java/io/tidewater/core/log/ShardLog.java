@@ -132,7 +132,9 @@ public final class ShardLog {
         this.segment = new SegmentWriter(env, state, new Progress());
         this.bucket = state.folder().numberAmong(env.store().buckets());
         this.retention = retention;
-        this.readableUntilMillis = state.writtenAtMillis() + retention.toMillis();
+        this.readableUntilMillis = state.writtenAtMillis()
+                + retention.toMillis()
+                + lagBehindStore(env.loop().wallMillis());
         this.promisedUntilMillis = readableUntilMillis;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
@@ -458,11 +460,11 @@ public final class ShardLog {
                 records);
     }
 
-    /** Receipts name a time on the store's clock, so a node that is behind it promises that much more. */
+    /** Receipts name a time on the store's clock, so a node's own error, which is negative if it is ahead, is taken out. */
     private long lagBehindStore(long nowMillis) {
         return env.store()
                 .storeTime(state.folder().log())
-                .map(time -> Math.max(0, time.earliestMillis() - nowMillis))
+                .map(time -> time.nearestTo(nowMillis) - nowMillis)
                 .orElse(0L);
     }
 

@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,7 @@ final class S3Bucket implements Bucket {
     S3Bucket(S3Endpoint endpoint, StoreUrl url, FreshCredentials credentials, ObjectTransport transport) {
         URI bucket = endpoint.urlOf(url.bucket());
         this.url = url;
-        this.signer = new Signer(endpoint.region(), credentials::current, InstantSource.system());
+        this.signer = new Signer(endpoint.region(), credentials::current, this::storesInstant);
         this.host = transport.hostOf(bucket);
         boolean usualPort = SdkHttpUtils.isUsingStandardPort(bucket.getScheme(), bucket.getPort());
         this.authority = usualPort ? bucket.getHost() : bucket.getRawAuthority();
@@ -180,6 +180,13 @@ final class S3Bucket implements Bucket {
     @Override
     public Optional<StoreTime> storeTime(String prefix) {
         return clock.at(System.nanoTime());
+    }
+
+    /** A signed URL's life runs from its date by the store's clock, which complains only of an error over 15 minutes. */
+    private Instant storesInstant() {
+        long own = System.currentTimeMillis();
+        return Instant.ofEpochMilli(
+                storeTime("").map(time -> time.nearestTo(own)).orElse(own));
     }
 
     @Override

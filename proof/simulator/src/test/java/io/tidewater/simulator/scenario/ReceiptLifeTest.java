@@ -77,13 +77,31 @@ class ReceiptLifeTest {
     @Test
     void aClockThatWasAheadKeepsWhatItPromised() {
         setClocks(Duration.ofMinutes(1));
-        String version = checkpoint();
+        story.write(1);
+        long asked = story.client.host().wallMillis();
+        Receipt receipt = story.await(story.client.checkpoint(Story.ORDERS));
+        String version = story.tablet(0).home().base().metadataKey();
         setClocks(Duration.ZERO);
+        checkpoint();
+
+        story.until(() -> story.client.host().wallMillis() >= receipt.readableUntilMillis());
+
+        assertThat(receipt.readableUntilMillis() - asked).isBetween(20_000L, 25_000L);
+        assertThat(story.cluster.store().objects().keySet()).contains(version);
+    }
+
+    @Test
+    void aClockThatWasOnceYearsAheadHoldsUpNoLaterDeletion() {
+        setClocks(Duration.ofDays(3650));
+        story.open("opened in the future");
+        setClocks(Duration.ZERO);
+        String version = checkpoint();
+        story.restartOwner();
         checkpoint();
 
         story.pass(70);
 
-        assertThat(story.cluster.store().objects().keySet()).contains(version);
+        assertThat(story.cluster.store().objects().keySet()).doesNotContain(version);
     }
 
     @Test
