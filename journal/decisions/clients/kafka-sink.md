@@ -1,5 +1,7 @@
 # The Kafka Connect sink: a stream for each table and partition
 
+[A later decision](kafka-cursors-decide.md) replaces the trust in Kafka's offset, and covers unclean elections.
+
 ## The problem
 
 In an adoption trial, an independent model-run test had to write its own Kafka consumer. Connect gives a sink each record at least once,

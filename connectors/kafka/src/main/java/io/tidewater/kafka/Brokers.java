@@ -10,6 +10,8 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -19,8 +21,8 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
-/** Asks Kafka itself for topics' ids. */
-final class Brokers implements TopicIds {
+/** Asks Kafka itself, through an admin client. */
+final class Brokers implements Topics {
     /** With as long a wait for Tidewater, it stays within the 90 s that Connect gives a request. */
     private static final int FIRST_ANSWER_MILLIS = 30_000;
 
@@ -47,14 +49,14 @@ final class Brokers implements TopicIds {
     }
 
     @Override
-    public Map<TopicPartition, String> fetchCommitNotes(Collection<TopicPartition> partitions) {
+    public Map<TopicPartition, OffsetAndMetadata> fetchCommits(Collection<TopicPartition> partitions) {
         var asked = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
-        var notes = new HashMap<TopicPartition, String>();
+        var commits = new HashMap<TopicPartition, OffsetAndMetadata>();
         try {
             answerTo(admin.listConsumerGroupOffsets(asked).partitionsToOffsetAndMetadata(group))
                     .forEach((partition, offset) -> {
                         if (offset != null) {
-                            notes.put(partition, offset.metadata());
+                            commits.put(partition, offset);
                         }
                     });
         } catch (ConnectException e) {
@@ -64,11 +66,21 @@ final class Brokers implements TopicIds {
             throw new ConnectException(
                     "the " + SinkSettings.KAFKA + "* settings need the right to describe the group " + group, e);
         }
-        return notes;
+        return commits;
     }
 
     @Override
-    public Map<String, Uuid> fetch(Set<String> topics) {
+    public long fetchOffset(TopicPartition partition, OffsetSpec which) {
+        long offset = answerTo(admin.listOffsets(Map.of(partition, which)).partitionResult(partition))
+                .offset();
+        // No record is as late as the time that was asked for.
+        return offset < 0 && which instanceof OffsetSpec.TimestampSpec
+                ? fetchOffset(partition, OffsetSpec.latest())
+                : offset;
+    }
+
+    @Override
+    public Map<String, Uuid> fetchIds(Set<String> topics) {
         var ids = new HashMap<String, Uuid>();
         admin.describeTopics(topics).topicNameValues().forEach((topic, described) -> {
             try {

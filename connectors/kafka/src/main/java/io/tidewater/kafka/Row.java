@@ -22,10 +22,6 @@ record Row(SinkRecord record, Map<String, ?> values) {
                 + record.value().getClass().getSimpleName());
     }
 
-    long offset() {
-        return record.originalKafkaOffset();
-    }
-
     boolean fits(Schema schema) {
         try {
             RowBatchBuilder alone = RowBatch.builder(schema);

@@ -5,16 +5,22 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
+import io.tidewater.kafka.PartitionFeed.Seek;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -32,69 +38,82 @@ final class Sink implements AutoCloseable {
 
     private static final long MOST_UNSENT_BYTES = 16 << 20;
     private static final long MOST_BYTES_UNDER_WAY = 48 << 20;
+    private static final long RETRY_MILLIS = 500;
+
+    /** One partition's records from one poll. */
+    private record Routed(
+            Map<TableName, List<Row>> rows, List<Map.Entry<SinkRecord, BadRowException>> refused, SinkRecord last) {}
 
     private final SinkTaskContext context;
-    private final TopicIds topicIds;
+    private final Topics topics;
     private final Tidewater client;
     private final Destination destination;
     private final DeadLetters deadLetters;
     private final Routing routing;
+    private final LongSupplier nanos;
     private final long flushNanos;
     private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
 
-    /** Where partitions must be read again from. Their records are passed over until Connect has gone back. */
-    private final Map<TopicPartition, Long> rewinds = new HashMap<>();
+    /** Assigned partitions that have no feed yet. */
+    private final Set<TopicPartition> unplaced = new HashSet<>();
 
-    /** Those that Connect has been told of. It makes them just before it next fetches, and may commit sooner. */
-    private final Map<TopicPartition, Long> askedRewinds = new HashMap<>();
-
-    private long sentNanos = System.nanoTime();
+    private long sentNanos;
     private long unsentBytes;
     private long bytesUnderWay;
 
     /** Only what {@link #put} throws fails a task. */
     private @Nullable RuntimeException failure;
 
-    Sink(SinkSettings settings, SinkTaskContext context, Tidewater client, TopicIds topicIds) {
+    Sink(SinkSettings settings, SinkTaskContext context, Tidewater client, Topics topics, LongSupplier nanos) {
+        this.nanos = nanos;
+        sentNanos = nanos.getAsLong();
         this.context = context;
         this.client = client;
-        this.topicIds = topicIds;
+        this.topics = topics;
         destination = new Destination(client.async(), settings);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
     }
 
+    /** The brokers are asked in {@link #put}, the only call that Connect repeats if they do not answer. */
     void assign(Collection<TopicPartition> partitions) {
-        Map<String, Uuid> ids = fetchIds(partitions);
-        partitions.forEach(partition -> begin(partition, ids.get(partition.topic())));
-        if (!partitions.isEmpty()) {
-            topicIds.fetchCommitNotes(partitions).forEach(this::checkCommit);
+        unplaced.addAll(partitions);
+    }
+
+    private void place() {
+        if (unplaced.isEmpty()) {
+            return;
+        }
+        Map<String, Uuid> ids = fetchIds(unplaced);
+        Map<TopicPartition, OffsetAndMetadata> commits = topics.fetchCommits(unplaced);
+        for (TopicPartition partition : List.copyOf(unplaced)) {
+            begin(partition, startOf(partition, ids.get(partition.topic()), commits.get(partition)));
+            unplaced.remove(partition);
         }
     }
 
-    /** Kafka forgets a deleted topic's offsets, but a commit that was on its way can reach the next topic of that name. */
-    private void checkCommit(TopicPartition partition, String note) {
-        Uuid id = feedOf(partition).topicId();
-        if (note.startsWith(notePrefix()) && !note.equals(notePrefix() + id)) {
-            readAgain(partition, 0, id, "its committed offset is of an earlier topic of that name");
+    private Bookmark startOf(TopicPartition partition, @Nullable Uuid topicId, @Nullable OffsetAndMetadata commit) {
+        if (topicId == null) {
+            return Bookmark.startOf(null);
         }
+        return commit == null
+                ? Bookmark.at(
+                        topicId,
+                        topics.fetchOffset(partition, destination.settings().firstOffset()))
+                : Bookmark.of(commit, topics.clusterId(), topicId);
     }
 
-    /** A commit's metadata is this and its topic's id. A mirror may copy it to another cluster, where ids differ rightly. */
-    private String notePrefix() {
-        return "tidewater:" + topicIds.clusterId() + ":";
-    }
-
+    /** In a rebalance, Connect can also drop fetched records of the partitions that stay. So those begin anew too. */
     void revoke(Collection<TopicPartition> partitions) {
         for (TopicPartition partition : partitions) {
-            rewinds.remove(partition);
-            askedRewinds.remove(partition);
+            unplaced.remove(partition);
             PartitionFeed feed = feeds.remove(partition);
             if (feed != null) {
                 feed.abandon();
             }
         }
+        Map.copyOf(feeds).forEach((partition, feed) -> begin(partition, feed.bookmark()));
     }
 
     /** After a {@link RetriableException}, the same records may be given again. */
@@ -102,48 +121,66 @@ final class Sink implements AutoCloseable {
         if (failure != null) {
             throw failure;
         }
-        askedRewinds.clear();
+        // Otherwise a retry would wait for Connect's next commit.
+        context.timeout(RETRY_MILLIS);
+        feeds.values().forEach(feed -> feed.pass(Seek.ASKED));
+        place();
         if (bytesUnderWay > MOST_BYTES_UNDER_WAY) {
             onEach(feeds.keySet(), PartitionFeed::awaitStored);
             bytesUnderWay = 0;
         }
         take(records);
-        if (unsentBytes >= MOST_UNSENT_BYTES || System.nanoTime() - sentNanos >= flushNanos) {
+        if (unsentBytes >= MOST_UNSENT_BYTES || nanos.getAsLong() - sentNanos >= flushNanos) {
             send(feeds.keySet().stream()
                     .filter(partition -> feedOf(partition).hasUnsent())
                     .toList());
-            sentNanos = System.nanoTime();
+            sentNanos = nanos.getAsLong();
             unsentBytes = 0;
             bytesUnderWay = 0;
             onEach(feeds.keySet(), feed -> bytesUnderWay += feed.bytesUnderWay());
         }
-        rewinds.forEach(context::offset);
-        askedRewinds.putAll(rewinds);
-        rewinds.clear();
+        askForSeeks();
         // Otherwise a quiet topic's rows would wait for Connect's next commit.
-        context.timeout(Math.max(1, TimeUnit.NANOSECONDS.toMillis(sentNanos + flushNanos - System.nanoTime())));
+        context.timeout(Math.max(1, TimeUnit.NANOSECONDS.toMillis(sentNanos + flushNanos - nanos.getAsLong())));
     }
 
+    /** Nothing may fail after this in the same {@link #put}, or Connect would bring its records again after seeking. */
+    private void askForSeeks() {
+        var offsets = new HashMap<TopicPartition, Long>();
+        feeds.forEach((partition, feed) -> {
+            if (feed.seek() == Seek.NEEDED) {
+                offsets.put(partition, feed.bookmark().place().seekOffset(() -> fetchEarliest(partition)));
+            }
+        });
+        offsets.forEach(context::offset);
+        feeds.values().forEach(feed -> feed.pass(Seek.NEEDED));
+    }
+
+    /** If a transform renames topics, Connect may bring records of a partition that it has revoked. */
     private void take(Collection<SinkRecord> records) {
-        var routed = new LinkedHashMap<TopicPartition, Map<TableName, List<Row>>>();
-        var refused = new ArrayList<Map.Entry<SinkRecord, BadRowException>>();
+        var routed = new LinkedHashMap<TopicPartition, Routed>();
         records.stream()
                 .collect(Collectors.groupingBy(
                         record -> new TopicPartition(record.originalTopic(), record.originalKafkaPartition())))
                 .forEach((partition, own) -> {
-                    if (!rewinds.containsKey(partition)) {
-                        Map<TableName, List<Row>> rows = route(own, refused);
-                        feedOf(partition).expect(own.get(0).originalKafkaOffset(), rows);
-                        routed.put(partition, rows);
+                    if (feeds.containsKey(partition) && feedOf(partition).seek() == Seek.MADE) {
+                        on(partition, feed -> {
+                            Routed found = route(feed.receive(own), own.get(own.size() - 1));
+                            feed.open(found.rows());
+                            routed.put(partition, found);
+                        });
                     }
                 });
-        routed.forEach((partition, tables) -> on(partition, feed -> unsentBytes += feed.add(tables)));
-        // Last, so that they are not reported again after every wait for Tidewater.
-        refused.forEach(bad -> deadLetters.report(bad.getKey(), bad.getValue()));
+        routed.forEach((partition, found) -> on(partition, feed -> {
+            unsentBytes += feed.add(found.rows());
+            // Last, so that they are not reported again after every wait for Tidewater.
+            found.refused().forEach(bad -> deadLetters.report(bad.getKey(), bad.getValue()));
+            feed.tookUpTo(found.last());
+        }));
     }
 
-    private Map<TableName, List<Row>> route(
-            List<SinkRecord> records, List<Map.Entry<SinkRecord, BadRowException>> refused) {
+    private Routed route(List<SinkRecord> records, SinkRecord last) {
+        var refused = new ArrayList<Map.Entry<SinkRecord, BadRowException>>();
         var rows = new LinkedHashMap<TableName, List<Row>>();
         for (SinkRecord record : records) {
             if (record.value() == null) {
@@ -161,7 +198,7 @@ final class Sink implements AutoCloseable {
                 }
             }
         }
-        return rows;
+        return new Routed(rows, refused, last);
     }
 
     /** A topic that has the same id before its records are fetched and after is the one that they came from. */
@@ -175,7 +212,7 @@ final class Sink implements AutoCloseable {
         for (TopicPartition partition : partitions) {
             Uuid id = ids.get(partition.topic());
             if (!Objects.equals(id, feedOf(partition).topicId())) {
-                readAgain(partition, 0, id, "its topic has been deleted or made again");
+                readAgain(partition, Bookmark.startOf(id), "its topic has been deleted or made again");
             } else if (id == null && feedOf(partition).hasUnsent()) {
                 throw new ConnectException("the brokers in " + SinkSettings.BROKERS + " have no topic "
                         + partition.topic() + ": name those that this connector reads from");
@@ -187,9 +224,9 @@ final class Sink implements AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> flush(Map<TopicPartition, OffsetAndMetadata> consumed) {
         List<TopicPartition> partitions =
                 consumed.keySet().stream().filter(feeds::containsKey).toList();
-        String notePrefix;
+        String clusterId;
         try {
-            notePrefix = notePrefix();
+            clusterId = topics.clusterId();
             send(partitions);
             onEach(partitions, PartitionFeed::awaitStored);
         } catch (RuntimeException e) {
@@ -197,19 +234,19 @@ final class Sink implements AutoCloseable {
             failure = e instanceof RetriableException ? failure : e;
             return Map.of();
         }
-        // A commit for a deleted topic is retried for a minute. Beside other topics it cannot be left out, since
-        // Connect would
-        // fill in its last offset, and that might reach a new topic of the same name.
-        if (partitions.stream().allMatch(partition -> feedOf(partition).topicId() == null)) {
+        // No partition can be left out, since Connect would fill in its last offset without the bookmark. But a commit
+        // for nothing but deleted topics can be spared, which would be retried for a minute.
+        if (!Collections.disjoint(unplaced, consumed.keySet())
+                || partitions.stream().allMatch(partition -> feedOf(partition).topicId() == null)) {
             return Map.of();
         }
-        var safe = new HashMap<>(consumed);
-        safe.keySet().retainAll(feeds.keySet());
-        safe.replaceAll((partition, offset) -> {
-            PartitionFeed feed = feedOf(partition);
-            long back = rewinds.getOrDefault(partition, askedRewinds.getOrDefault(partition, Long.MAX_VALUE));
-            return new OffsetAndMetadata(
-                    Math.min(Math.min(offset.offset(), back), feed.firstUnstored()), notePrefix + feed.topicId());
+        var safe = new HashMap<TopicPartition, OffsetAndMetadata>();
+        consumed.forEach((partition, offset) -> {
+            PartitionFeed feed = feeds.get(partition);
+            if (feed != null) {
+                feed.consumedUpTo(offset.offset());
+                safe.put(partition, feed.bookmark().toCommit(clusterId, offset.offset()));
+            }
         });
         return safe;
     }
@@ -227,19 +264,58 @@ final class Sink implements AutoCloseable {
             if (e.code() != ErrorCode.STREAM_FENCED && e.code() != ErrorCode.SCHEMA_CONFLICT) {
                 throw e;
             }
-            readAgain(partition, feed.firstUnstored(), feed.topicId(), String.valueOf(e.getMessage()));
+            readAgain(partition, feed.bookmark(), e.getMessage());
+        } catch (BrokenRun broken) {
+            // The records may be those of a new topic.
+            checkTopics(List.of(partition));
+            if (feedOf(partition).equals(feed)) {
+                readAgain(partition, mend(partition, feed.bookmark(), broken), broken.getMessage());
+            }
         }
     }
 
-    private void readAgain(TopicPartition partition, long offset, @Nullable Uuid topicId, String why) {
-        LOG.warn("Reading {} again from offset {}, because {}", partition, offset, why);
-        feedOf(partition).abandon();
-        begin(partition, topicId);
-        rewinds.put(partition, offset);
+    /** Finds a start from which nothing is missed, or fails the task. */
+    private Bookmark mend(TopicPartition partition, Bookmark reached, BrokenRun broken) {
+        if (broken instanceof BrokenRun.EarlierLeader) {
+            throw new ConnectException("in " + partition + ", " + broken.getMessage() + ", as after two unclean leader"
+                    + " elections, so it may be stored already. If that remains so after a restart, set the"
+                    + " connector's offsets past that leader's records");
+        }
+        long earliest = fetchEarliest(partition);
+        long from = earliest;
+        if (broken instanceof BrokenRun.TableIsBehind behind) {
+            if (behind.wentBack && behind.cursor < earliest) {
+                throw new ConnectException(
+                        broken.getMessage() + ", as in a restore, and " + partition + " now begins at " + earliest
+                                + ". To go on without those between, reset the connector's offsets");
+            }
+            from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
+        }
+        reached.ledger().goBackTo(from);
+        if (from == earliest) {
+            reached.ledger().forgetUnlisted();
+        }
+        return new Bookmark(reached.topicId(), Place.at(from), reached.ledger());
     }
 
-    private void begin(TopicPartition partition, @Nullable Uuid topicId) {
-        feeds.put(partition, new PartitionFeed(partition, topicId, destination, deadLetters));
+    private void readAgain(TopicPartition partition, Bookmark start, @Nullable String why) {
+        LOG.warn(
+                "Reading {} again from offset {}, because {}",
+                partition,
+                start.place().offset(),
+                why);
+        begin(partition, start);
+    }
+
+    private void begin(TopicPartition partition, Bookmark start) {
+        PartitionFeed earlier = feeds.put(partition, new PartitionFeed(partition, start, destination, deadLetters));
+        if (earlier != null) {
+            earlier.abandon();
+        }
+    }
+
+    private long fetchEarliest(TopicPartition partition) {
+        return topics.fetchOffset(partition, OffsetSpec.earliest());
     }
 
     private PartitionFeed feedOf(TopicPartition partition) {
@@ -249,13 +325,13 @@ final class Sink implements AutoCloseable {
     private Map<String, Uuid> fetchIds(Collection<TopicPartition> partitions) {
         return partitions.isEmpty()
                 ? Map.of()
-                : topicIds.fetch(partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
+                : topics.fetchIds(partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
     }
 
     @Override
     public void close() {
         try (client) {
-            topicIds.close();
+            topics.close();
         }
     }
 }

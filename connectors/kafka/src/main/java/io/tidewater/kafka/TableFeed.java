@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One partition's rows for one table. They have a stream, whose cursor is the Kafka offset after the last record that it has dealt with. */
+/** One partition's rows for one table. They have a stream, whose cursor is just after the last record that it has dealt with. */
 final class TableFeed {
     private static final Logger LOG = LoggerFactory.getLogger(TableFeed.class);
 
@@ -22,7 +22,7 @@ final class TableFeed {
     /** It fits beside a batch that is almost full, with room for the encoding. */
     static final int MOST_ROW_BYTES = Limits.MAX_BATCH_BYTES - 2 * BATCH_BYTES;
 
-    private record Batch(RowBatch rows, long cursor) {}
+    private record Batch(RowBatch rows, Cursor cursor) {}
 
     private final Destination destination;
     private final DeadLetters deadLetters;
@@ -31,24 +31,27 @@ final class TableFeed {
     private @Nullable CompletableFuture<StreamWriter> refitting;
     private RowBatchBuilder builder;
     private long builderBytes;
-    private long nextOffset;
-    private long cutAtOffset;
+    private Cursor taken;
+    private Cursor cutAt;
 
     TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters) {
         this.writer = writer;
         this.destination = destination;
         this.deadLetters = deadLetters;
         builder = RowBatch.builder(writer.schema());
-        String cursor = writer.cursor();
-        if (cursor != null) {
+        taken = stored();
+        cutAt = taken;
+        if (!taken.equals(Cursor.NONE)) {
             LOG.info(
                     "{} has {} before offset {}, and takes nothing earlier",
                     writer.table().name(),
                     writer.name(),
-                    cursor);
-            nextOffset = Long.parseLong(cursor);
-            cutAtOffset = nextOffset;
+                    taken.offset());
         }
+    }
+
+    Cursor stored() {
+        return Cursor.parse(writer.cursor());
     }
 
     /** Takes the rows that it has not had before, and says how many bytes they added. */
@@ -58,8 +61,13 @@ final class TableFeed {
         boolean refitted = false;
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
-            if (row.offset() < nextOffset) {
+            Cursor after = Cursor.after(row.record());
+            if (!after.isAfter(taken)) {
                 continue;
+            }
+            if (taken.hasLaterLeaderThan(after)) {
+                throw new BrokenRun.EarlierLeader(
+                        writer.table().name(), row.record().originalKafkaOffset());
             }
             Optional<BadRowException> misfit = tryToAdd(row);
             // One look at the table is enough, since all these rows were written before it.
@@ -80,7 +88,7 @@ final class TableFeed {
                 bytes += rowBytes;
             }
             misfit.ifPresent(why -> deadLetters.report(row.record(), why));
-            nextOffset = row.offset() + 1;
+            taken = after;
             if (builderBytes >= BATCH_BYTES) {
                 cut(builder.build());
             }
@@ -109,10 +117,10 @@ final class TableFeed {
     }
 
     private void cut(RowBatch rows) {
-        if (nextOffset > cutAtOffset) {
-            unsent.add(new Batch(rows, nextOffset));
+        if (!taken.equals(cutAt)) {
+            unsent.add(new Batch(rows, taken));
         }
-        cutAtOffset = nextOffset;
+        cutAt = taken;
         builderBytes = 0;
     }
 
@@ -123,7 +131,7 @@ final class TableFeed {
         while (!unsent.isEmpty()) {
             writer.append(
                     unsent.get(0).rows().movedTo(writer.table()),
-                    Long.toString(unsent.get(0).cursor()));
+                    unsent.get(0).cursor().toString());
             unsent.remove(0);
         }
         return writer.flush();

@@ -1,44 +1,114 @@
 package io.tidewater.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.runtime.InternalSinkRecord;
+import org.apache.kafka.connect.runtime.errors.ProcessingContext;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /** A topic of one partition, with its connector's committed offset. */
-final class FakeTopic implements TopicIds {
-    final TopicPartition partition = new TopicPartition("clicks", 0);
-    final TreeMap<Long, SinkRecord> records = new TreeMap<>();
+final class FakeTopic implements Topics {
+    private static final JsonConverter JSON = new JsonConverter();
+
+    static {
+        JSON.configure(Map.of("schemas.enable", "false"), false);
+    }
+
+    final TopicPartition partition;
+    final TreeMap<Long, InternalSinkRecord> records = new TreeMap<>();
+    long start;
     long end;
-    long committed;
+
+    /** Negative if there is none. */
+    long committed = -1;
+
     String note = "";
     String cluster = "first";
     boolean known = true;
     boolean outdated;
+    int leaderEpoch;
     private int incarnation = 1;
 
+    FakeTopic(String name) {
+        partition = new TopicPartition(name, 0);
+    }
+
     void write(Object value) {
+        write(value, null);
+    }
+
+    private void write(Object value, byte[] bytes) {
         var schema = value instanceof Struct struct ? struct.schema() : null;
-        records.put(end, new SinkRecord(partition.topic(), 0, null, null, schema, value, end));
-        end++;
+        var original = new ConsumerRecord<byte[], byte[]>(
+                partition.topic(),
+                0,
+                end,
+                0,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                null,
+                bytes,
+                new RecordHeaders(),
+                Optional.of(leaderEpoch));
+        var converted = new SinkRecord(partition.topic(), 0, null, null, schema, value, end);
+        records.put(end++, new InternalSinkRecord(new ProcessingContext<>(original), converted));
+    }
+
+    void writeJson(String line) {
+        byte[] bytes = line.getBytes(UTF_8);
+        write(JSON.toConnectData(partition.topic(), bytes).value(), bytes);
     }
 
     void writeIds(long from, long to) {
         for (long id = from; id < to; id++) {
-            write(Map.of("id", id));
+            writeJson("{\"id\": " + id + "}");
         }
     }
 
     void makeAgain() {
         incarnation++;
         records.clear();
+        start = 0;
         end = 0;
-        committed = 0;
+        leaderEpoch = 0;
+        resetOffset();
+    }
+
+    void expireBefore(long offset) {
+        records.headMap(offset).clear();
+        start = offset;
+    }
+
+    /** The new leader has only the records before this offset. */
+    void electLeaderWith(long offset) {
+        records.tailMap(offset).clear();
+        end = offset;
+        leaderEpoch++;
+    }
+
+    /** As an operator does. */
+    void setOffset(long offset) {
+        committed = offset;
         note = "";
+    }
+
+    void resetOffset() {
+        setOffset(-1);
     }
 
     @Override
@@ -47,12 +117,17 @@ final class FakeTopic implements TopicIds {
     }
 
     @Override
-    public Map<TopicPartition, String> fetchCommitNotes(Collection<TopicPartition> partitions) {
-        return Map.of(partition, note);
+    public Map<TopicPartition, OffsetAndMetadata> fetchCommits(Collection<TopicPartition> partitions) {
+        return committed < 0 ? Map.of() : Map.of(partition, new OffsetAndMetadata(committed, note));
     }
 
     @Override
-    public Map<String, Uuid> fetch(Set<String> topics) {
+    public long fetchOffset(TopicPartition asked, OffsetSpec which) {
+        return which instanceof OffsetSpec.EarliestSpec ? start : end;
+    }
+
+    @Override
+    public Map<String, Uuid> fetchIds(Set<String> topics) {
         return known ? Map.of(partition.topic(), new Uuid(7, outdated ? incarnation - 1 : incarnation)) : Map.of();
     }
 }

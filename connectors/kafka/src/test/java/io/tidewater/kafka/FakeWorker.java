@@ -27,10 +27,12 @@ final class FakeWorker implements SinkTaskContext {
     FakeWorker(FakeTopic topic, Map<String, String> given) {
         this.topic = topic;
         hasDeadLetters = given.containsKey("errors.deadletterqueue.topic.name");
-        position = topic.committed;
+        position = Math.max(topic.start, topic.committed);
         var settings = new SinkSettings(given);
-        sink = new Sink(settings, this, settings.client().connectTimeout(null).build(), topic);
+        sink = new Sink(settings, this, settings.client().connectTimeout(null).build(), topic, System::nanoTime);
         sink.assign(assignment());
+        pollBefore(0);
+        rewinds.clear();
     }
 
     FakeWorker poll() {

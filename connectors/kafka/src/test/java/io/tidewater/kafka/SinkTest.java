@@ -5,15 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.schema.Type;
-import io.tidewater.blob.BlobServer;
-import io.tidewater.blob.Profile;
 import io.tidewater.client.Tidewater;
-import io.tidewater.server.NodeServer;
-import io.tidewater.server.settings.ServerSettings;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -49,40 +43,25 @@ import org.opentest4j.MultipleFailuresError;
 class SinkTest {
     private static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name=bad";
 
-    private static BlobServer blob;
-    private static NodeServer node;
+    private static TestNode node;
     private static Tidewater client;
     private static int namespaces;
 
     private final String namespace = "n" + namespaces++;
     private final String table = namespace + ".clicks";
     private final String byKind = "tidewater.table=" + namespace + ".${value.kind}";
-    private final FakeTopic topic = new FakeTopic();
+    private final FakeTopic topic = new FakeTopic("clicks");
     private final List<FakeWorker> workers = new ArrayList<>();
 
     @BeforeAll
     static void startNode(@TempDir Path dir) throws IOException {
-        System.setProperty("aws.accessKeyId", "acceptance");
-        System.setProperty("aws.secretAccessKey", "not-a-secret");
-        blob = BlobServer.start(
-                dir.resolve("blob"), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Profile.NONE, null);
-        var flags = Map.of(
-                "store", "s3://lake/kafka",
-                "endpoint", blob.endpoint().toString(),
-                "listen", "127.0.0.1:0",
-                "dir", dir.resolve("node").toString(),
-                "shards", "1",
-                "shards-per-node", "0",
-                "gather", "5ms");
-        node = NodeServer.start(ServerSettings.resolve(flags, Map.of()));
-        client = Tidewater.builder(node.address()).connectTimeout(null).build();
+        node = TestNode.start(dir);
+        client = node.client();
     }
 
     @AfterAll
     static void stopNode() throws IOException {
-        client.close();
         node.close();
-        blob.close();
     }
 
     @AfterEach
@@ -97,7 +76,7 @@ class SinkTest {
         topic.write(null);
         topic.writeIds(5, 8);
         topic.records.keySet().removeAll(List.of(1L, 4L, 6L));
-        topic.committed = 0;
+        topic.resetOffset();
 
         worker().catchUp();
 
@@ -130,7 +109,7 @@ class SinkTest {
         assertThat(topic.committed).as("before Connect has gone back").isEqualTo(2);
         owner.catchUp();
 
-        assertThat(owner.rewinds).containsExactly(2L);
+        assertThat(owner.rewinds).as("the last stored record").containsExactly(1L);
         assertThat(ids(table)).isEqualTo(upTo(8));
     }
 
@@ -200,10 +179,161 @@ class SinkTest {
         assertThatThrownBy(worker("tidewater.create=false")::catchUp)
                 .hasMessageContaining("set tidewater.create to true");
 
-        topic.committed = 0;
+        topic.resetOffset();
         worker().catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredTableIsFilledFromItsCursor(boolean committedByTheLastRelease) {
+        loseFromTwoToFive();
+        topic.note = committedByTheLastRelease ? topic.note.split(" ", -1)[0] : topic.note;
+
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(6));
+    }
+
+    @Test
+    void aLossThatKafkaCannotFillStopsEveryTaskUntilAReset() {
+        loseFromTwoToFive();
+        topic.expireBefore(3);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            FakeWorker worker = worker();
+            assertThatThrownBy(worker::poll).hasMessageContainingAll("from offset 2", "begins at 3", "reset");
+            worker.commit();
+        }
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 1L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void anOffsetThatAnOperatorHasSetHoldsThroughRestarts() {
+        loseFromTwoToFive();
+        topic.setOffset(5);
+
+        worker().pollBefore(5).commit();
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 1L, 5L);
+    }
+
+    private void loseFromTwoToFive() {
+        topic.writeIds(0, 2);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.writeIds(2, 5);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(5, 6);
+    }
+
+    /** An accepted loss fences the writer and takes its cursor back, in the same table. */
+    @Test
+    void aRunningTaskFollowsACursorThatHasGoneBack() {
+        topic.writeIds(0, 2);
+        FakeWorker worker = worker().catchUp();
+        var stream = client.listStreams(table).getFirst();
+        topic.writeIds(2, 5);
+        worker.catchUp();
+        client.delete(table, "id >= 2");
+        client.await(node.open(table, stream.name()).saveCursor(stream.cursor()));
+        topic.writeIds(5, 6);
+
+        worker.catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(6));
+    }
+
+    @Test
+    void aTableThatWasMadeAgainStopsEveryTaskUntilAReset() {
+        topic.writeIds(0, 2);
+        worker().catchUp();
+        client.dropTable(table);
+        topic.writeIds(2, 3);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            FakeWorker worker = worker();
+            assertThatThrownBy(worker::poll).hasMessageContainingAll(table, "Reset the connector's offsets");
+            worker.commit();
+        }
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @Test
+    void aTableThatIsSeldomWrittenNeedsNoEarlierRecords() {
+        List.of("rare", "clicks", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+        worker(byKind).catchUp();
+        topic.expireBefore(3);
+        topic.write(Map.of("id", 3, "kind", "rare"));
+
+        assertThat(worker(byKind).catchUp().rewinds).isEmpty();
+        assertThat(ids(namespace + ".rare")).containsExactly(0L, 3L);
+    }
+
+    @Test
+    void aConnectorThatStartsAtTheEndGoesOnFromItsCursorThoughItNeverCommitted() {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        topic.writeIds(-2, 0);
+        FakeWorker first = worker(latest);
+        topic.writeIds(0, 2);
+        first.catchUp();
+        topic.resetOffset();
+        topic.writeIds(2, 4);
+        FakeWorker second = worker(latest);
+        topic.writeIds(4, 5);
+
+        second.catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsThatReuseOffsetsAfterAnUncleanElectionAreStored(boolean whileRunning) {
+        topic.writeIds(0, 5);
+        FakeWorker first = worker().catchUp();
+        topic.electLeaderWith(2);
+        topic.writeIds(5, 10);
+
+        // A running consumer goes back by itself to where the two logs part.
+        first.offset(topic.partition, 2);
+        (whileRunning ? first : worker()).catchUp();
+        assertThat(ids(table)).isEqualTo(upTo(10));
+
+        topic.resetOffset();
+        worker().catchUp();
+        assertThat(ids(table)).isEqualTo(upTo(10));
+    }
+
+    @Test
+    void aCleanElectionHasNothingReadAgain() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        topic.electLeaderWith(5);
+        topic.writeIds(5, 7);
+
+        assertThat(worker().catchUp().rewinds).isEmpty();
+        assertThat(ids(table)).isEqualTo(upTo(7));
+    }
+
+    @Test
+    void anEarlierLeadersRecordsBeyondTheCursorStopTheTask() {
+        topic.leaderEpoch = 1;
+        topic.writeIds(0, 2);
+        FakeWorker worker = worker().catchUp();
+        topic.leaderEpoch = 0;
+        topic.writeIds(2, 3);
+
+        assertThatThrownBy(worker::catchUp).hasMessageContaining("two unclean leader elections");
     }
 
     @Test

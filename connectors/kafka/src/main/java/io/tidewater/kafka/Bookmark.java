@@ -1,0 +1,47 @@
+package io.tidewater.kafka;
+
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one run of a partition's records hands on to the next. Between tasks it travels as a committed offset's metadata.
+ *
+ * @param topicId is null if the topic did not exist
+ */
+record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger) {
+    static Bookmark startOf(@Nullable Uuid topicId) {
+        return at(topicId, 0);
+    }
+
+    /** Nothing is known of the tables, so each one's cursor decides what it needs. */
+    static Bookmark at(@Nullable Uuid topicId, long offset) {
+        return new Bookmark(topicId, Place.at(offset), new Ledger(offset));
+    }
+
+    static Bookmark of(OffsetAndMetadata commit, String clusterId, Uuid topicId) {
+        String[] words = commit.metadata().split(" ", -1);
+        if (!words[0].startsWith(prefix(clusterId))) {
+            // An operator has chosen the offset, or a mirror has brought it from a cluster where ids differ rightly.
+            return new Bookmark(topicId, Place.at(commit.offset()), new Ledger(0));
+        }
+        if (!words[0].equals(prefix(clusterId) + topicId)) {
+            // Kafka forgets a deleted topic's offsets, but a commit on its way can reach the next topic of that name.
+            return startOf(topicId);
+        }
+        // Release 0.3 wrote only the first word.
+        return words.length == 1
+                ? at(topicId, commit.offset())
+                : new Bookmark(topicId, new Place(commit.offset(), Cursor.parse(words[1])), Ledger.parse(words[2]));
+    }
+
+    /** Connect would replace an offset beyond its own by one without metadata. */
+    OffsetAndMetadata toCommit(String clusterId, long consumed) {
+        return new OffsetAndMetadata(
+                Math.min(place.offset(), consumed), prefix(clusterId) + topicId + " " + place.last() + " " + ledger);
+    }
+
+    private static String prefix(String clusterId) {
+        return "tidewater:" + clusterId + ":";
+    }
+}

@@ -1,0 +1,47 @@
+package io.tidewater.kafka;
+
+import io.tidewater.api.table.TableName;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/** A run's records do not carry on from what is stored. */
+abstract sealed class BrokenRun extends ConnectException {
+    private static final long serialVersionUID = 1;
+
+    private BrokenRun(String message) {
+        super(message);
+    }
+
+    /** A table may lack records from before the run. */
+    static final class TableIsBehind extends BrokenRun {
+        private static final long serialVersionUID = 1;
+
+        final long cursor;
+
+        /** Its cursor is known to have been higher. */
+        final boolean wentBack;
+
+        TableIsBehind(TableName table, long cursor, boolean wentBack) {
+            super(table + (wentBack ? " has lost its" : " may lack") + " records from offset " + cursor + " on");
+            this.cursor = cursor;
+            this.wentBack = wentBack;
+        }
+    }
+
+    /** Offsets before the run now hold other records. */
+    static final class OffsetsReused extends BrokenRun {
+        private static final long serialVersionUID = 1;
+
+        OffsetsReused() {
+            super("an unclean leader election has given earlier offsets to new records");
+        }
+    }
+
+    /** A record is beyond a table's cursor by its offset, and before it by its leader. */
+    static final class EarlierLeader extends BrokenRun {
+        private static final long serialVersionUID = 1;
+
+        EarlierLeader(TableName table, long offset) {
+            super("offset " + offset + " is from an earlier leader than the last record in " + table);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidewater.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.api.table.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * How far each table's cursor had come when a partition was read up to some place. A table whose cursor is now lower has lost
+ * records, as in a restore. A low cursor alone does not show that, since the later records may all have gone to other tables.
+ */
+final class Ledger {
+    /** At most 19 characters each, where brokers allow a commit 4,096. */
+    private static final int MOST_WRITTEN_TABLES = 200;
+
+    private static final int RADIX = Character.MAX_RADIX;
+
+    private final Map<String, Long> offsets = new HashMap<>();
+
+    /** No table that is not listed had a record from this offset on. */
+    private long unlisted;
+
+    Ledger(long unlisted) {
+        this.unlisted = unlisted;
+    }
+
+    static Ledger parse(String text) {
+        String[] words = text.split("[,=]", -1);
+        var ledger = new Ledger(Long.parseLong(words[0], RADIX));
+        for (int i = 2; i < words.length; i += 2) {
+            ledger.offsets.put(words[i - 1], Long.parseLong(words[i], RADIX));
+        }
+        return ledger;
+    }
+
+    boolean lists(TableName table) {
+        return offsets.containsKey(keyOf(table));
+    }
+
+    /** A table whose cursor has come this far lacks nothing. */
+    long offsetOf(TableName table) {
+        return offsets.getOrDefault(keyOf(table), unlisted);
+    }
+
+    void put(TableName table, long offset) {
+        offsets.put(keyOf(table), offset);
+    }
+
+    /** Every record from this offset on will be read again. */
+    void goBackTo(long offset) {
+        offsets.replaceAll((table, own) -> Math.min(own, offset));
+        unlisted = Math.min(unlisted, offset);
+    }
+
+    /** For when all that Kafka still has will be read again. */
+    void forgetUnlisted() {
+        unlisted = 0;
+    }
+
+    /** 41 bits, which are eight characters. */
+    private static String keyOf(TableName table) {
+        long hash = UUID.nameUUIDFromBytes(table.toString().getBytes(UTF_8)).getLeastSignificantBits();
+        return Long.toString(hash & ((1L << 41) - 1), RADIX);
+    }
+
+    /** Lists the tables that were written last. */
+    @Override
+    public String toString() {
+        List<Map.Entry<String, Long>> latestFirst = offsets.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .toList();
+        long leftOut = latestFirst.size() > MOST_WRITTEN_TABLES
+                ? latestFirst.get(MOST_WRITTEN_TABLES).getValue()
+                : 0;
+        var text = new StringBuilder(Long.toString(Math.max(unlisted, leftOut), RADIX));
+        latestFirst.stream()
+                .limit(MOST_WRITTEN_TABLES)
+                .forEach(table -> text.append(',' + table.getKey() + '=' + Long.toString(table.getValue(), RADIX)));
+        return text.toString();
+    }
+}

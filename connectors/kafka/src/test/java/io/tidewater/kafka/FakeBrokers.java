@@ -1,0 +1,56 @@
+package io.tidewater.kafka;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.connect.errors.RetriableException;
+
+/** Several topics. While the brokers are silent a sink can send nothing, and throws at once as it would after a long wait for Tidewater. */
+final class FakeBrokers implements Topics {
+    final List<FakeTopic> topics = List.of(new FakeTopic("a"), new FakeTopic("b"));
+    boolean silent;
+
+    FakeTopic topicOf(TopicPartition partition) {
+        return topics.stream()
+                .filter(topic -> topic.partition.equals(partition))
+                .findAny()
+                .orElseThrow();
+    }
+
+    @Override
+    public Map<String, Uuid> fetchIds(Set<String> names) {
+        return ask(topic -> topic.fetchIds(names));
+    }
+
+    @Override
+    public String clusterId() {
+        return "first";
+    }
+
+    @Override
+    public Map<TopicPartition, OffsetAndMetadata> fetchCommits(Collection<TopicPartition> partitions) {
+        return ask(topic -> topic.fetchCommits(partitions));
+    }
+
+    @Override
+    public long fetchOffset(TopicPartition partition, OffsetSpec which) {
+        return ask(topic -> Map.of(topic.partition, topic.fetchOffset(partition, which)))
+                .get(partition);
+    }
+
+    private <K, V> Map<K, V> ask(Function<FakeTopic, Map<K, V>> question) {
+        if (silent) {
+            throw new RetriableException("no answer");
+        }
+        var answers = new HashMap<K, V>();
+        topics.forEach(topic -> answers.putAll(question.apply(topic)));
+        return answers;
+    }
+}

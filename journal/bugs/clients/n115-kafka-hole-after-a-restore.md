@@ -1,0 +1,15 @@
+# N115: After a restore, the Kafka sink left a hole that no reset could fill
+
+An independent model-run test of the connectors followed the manual's steps. One new record came before the offsets were reset, and 900 records stayed missing.
+
+**Cause.** The task went on from Kafka's offset, and its first record took the restored cursor past the hole. An accepted loss and a table that was made again did the same.
+
+**Fix.** Each commit lists the tables' cursors. A table whose cursor is now lower is read again from there. If Kafka no longer has those records, or the stream is gone, the task fails
+and says what to do. See [the decision](../../decisions/clients/kafka-cursors-decide.md).
+
+**Tests.** In `SinkTest`, these failed on the old sink: `aRestoredTableIsFilledFromItsCursor`, `aLossThatKafkaCannotFillStopsEveryTaskUntilAReset`,
+`aRunningTaskFollowsACursorThatHasGoneBack` and `aTableThatWasMadeAgainStopsEveryTaskUntilAReset`. They imitate the restore and the loss with rows and cursors. The script, which makes a real restore, passes.
+
+**A wrong guess.** The random test first took backups before a stream's first record, and expected a refill. The sink stops there on purpose, so those runs now store a record in each stream first.
+
+**Left.** A commit lists 200 tables for each partition. If another table is dropped and made again, it gets only new records, as before.
