@@ -21,7 +21,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} cannot reach the store."}
 
       - alert: TidewaterWritersToldToWait
-        expr: sum(rate(tidewater_appends_refused_total[5m])) + sum(rate(tidewater_requests_refused_total[5m])) > 1
+        expr: sum(rate(tidewater_appends_delayed_total[5m])) + sum(rate(tidewater_appends_refused_total[5m])) + sum(rate(tidewater_requests_refused_total[5m])) > 1
         for: 10m
         labels: {severity: page}
         annotations: {summary: "A backlog or a node's memory is full. Nothing is lost, but ingest is falling behind."}

@@ -163,6 +163,9 @@ def test_a_lost_claim_that_a_snapshot_covers_is_replaced(frail: FrailCluster) ->
     frail.run("accept-loss", "--yes")
 
     frail.run("verify")
+    frail.on_object("PUT", claim, b"damaged")
+    assert claim in frail.run("accept-loss", "--yes").stderr.decode()
+    frail.run("verify")
     assert frail.json("accept-loss", "--dry-run") == {"accepted": []}
     frail.start_nodes()
     assert notes(frail) == ["kept"]

@@ -81,3 +81,37 @@ def test_receipts_have_the_columns_that_only_another_tablet_remembered(frail: Fr
     with connect(frail) as client:
         assert client.checkpoint(TABLE).to_arrow().to_pylist() == client.scan(TABLE).to_arrow().to_pylist() == rows
     assert frail.read_through_catalog(TABLE).to_pylist() == rows
+
+
+def test_no_default_retention_comes_back_when_every_log_is_shortened(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    frail.run("namespace", "retention", "kept", "--column", "at", "--keep", "12h", "--yes")
+    kept = set(frail.keys("/log/"))
+    frail.run("namespace", "retention", "kept", "--off")
+    stop_nodes(frail)
+    delete(frail, set(frail.keys("/log/")) - kept)
+
+    for command in (("restore", "--from", "s3://lake/frail", "--store", NEW), ("accept-loss",)):
+        done = frail.run(*command, "--yes")
+        assert b"--column at --keep 43200s" in done.stdout + done.stderr
+
+    for store in ("s3://lake/frail", NEW):
+        serve(frail, store)
+        assert frail.json("namespace", "describe", "kept").get("retention") is None
+        stop_nodes(frail)
+
+
+def test_a_job_that_has_read_lost_rows_is_told_where_its_input_ends(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    home = create(frail)
+    output = next(name for name in map("other{}.out".format, range(20)) if create(frail, table=name) != home)
+    writer = Writer(frail)
+    writer.append("kept")
+    restored = post(frail, f"{TABLE}/checkpoint")["position"]
+    with lost_by_the_home(frail), connect(frail) as client, client.transaction(output, "job") as out:
+        writer.append("lost")
+        out.commit(client.checkpoint(TABLE).position)
+
+    (ahead,) = frail.json("accept-loss", "--dry-run")["cursors_ahead"]
+
+    assert (ahead["table"], ahead["input"], ahead["input_position"]) == (output, TABLE, restored)

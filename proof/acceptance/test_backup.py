@@ -513,7 +513,8 @@ def test_a_bucket_that_was_wound_back_is_fitted_to_the_other(frail: FrailCluster
     assert stopped
 
 
-def test_a_shard_of_which_nothing_is_left_is_reported_and_the_rest_is_kept(frail: FrailCluster):
+def lose_all_of_a_split_shards_child(frail: FrailCluster) -> list[str]:
+    """Gives the tables that there were, each with one row in its base table."""
     frail.env["TIDEWATER_STORE"] = TWO
     frail.start_nodes()
     tables = make_tables(frail, 24)
@@ -530,6 +531,11 @@ def test_a_shard_of_which_nothing_is_left_is_reported_and_the_rest_is_kept(frail
     wait_until(parent_is_discarded, "the children to do without their parent")
     stop_nodes(frail)
     wind_back(frail, "second/", earlier)
+    return tables
+
+
+def test_a_shard_of_which_nothing_is_left_is_reported_and_the_rest_is_kept(frail: FrailCluster):
+    lose_all_of_a_split_shards_child(frail)
 
     assert b"--yes" in frail.run("restore", "--from", TWO, "--store", NEW, expect=1).stdout
     report = frail.json("restore", "--from", TWO, "--store", NEW, "--yes")

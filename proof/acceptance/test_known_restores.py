@@ -5,6 +5,7 @@ import json
 from frail import FrailCluster
 from known import known, the_fault
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, stop_nodes
+from test_backup import NEW, TWO, lose_all_of_a_split_shards_child
 from test_restore import back_up_one_row
 
 
@@ -45,3 +46,13 @@ def test_an_old_clients_ticket_is_refused_by_a_bucket_that_was_wound_back_unnoti
     with the_fault():
         assert "metadata_location" not in reply
     assert reply["code"] == "bad_ticket"
+
+
+@known("K154: a restore finds tables only through the logs")
+def test_a_table_whose_log_is_gone_is_restored_from_its_iceberg_files(frail: FrailCluster) -> None:
+    tables = lose_all_of_a_split_shards_child(frail)
+
+    report = frail.json("restore", "--from", TWO, "--store", NEW, "--yes")
+
+    with the_fault():
+        assert report["tables"] == len(tables)

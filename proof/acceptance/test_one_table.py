@@ -3,6 +3,7 @@
 import threading
 
 import pyarrow as pa
+import pytest
 import tidewater
 
 from frail import FrailCluster, StoreRequest, behave
@@ -92,6 +93,10 @@ def test_a_table_comes_back_whole_or_not_at_all_and_its_jobs_resume(frail: Frail
     frail.run(*RESTORE, "--as", "other.again")
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
         cursors = [each.cursor or "" for each in client.list_transactions("other.again")]
+        names = {(each.cursor or "")[-2:]: each.name for each in client.list_transactions("other.again")}
+        client.delete_transaction("other.again", names["20"])
+        with pytest.raises(tidewater.TidewaterError, match="must stay"):
+            client.delete_transaction("other.again", names["21"])
     assert sorted(cursor.rpartition(": ")[2] for cursor in cursors) == ["20", "21", "tuesday"]
     stop_nodes(frail)
     assert frail.json("verify")["sound"]

@@ -120,10 +120,10 @@ def answer_to(frail: FrailCluster, table: str, key: str, row: dict[str, float]) 
         return refusal.read().decode()
 
 
-def test_a_repeat_from_before_a_change_and_a_restore_is_not_sent_to_a_new_key(frail: FrailCluster) -> None:
+def test_a_repeat_from_before_a_change_and_a_restore_is_known(frail: FrailCluster) -> None:
     frail.start_nodes()
-    frail.run("table", "create", TABLE, "--columns", "id int, price float, old int")
-    posts: dict[str, dict[str, float]] = {"exact": {"id": 7}, "rounded": {"price": 0.1}, "renamed": {"old": 1}}
+    frail.run("table", "create", TABLE, "--columns", "price float, old int")
+    posts: dict[str, dict[str, float]] = {"exact": {"price": 0.5}, "rounded": {"price": 0.1}, "renamed": {"old": 1}}
     assert {answer_to(frail, TABLE, key, row) for key, row in posts.items()} == {"stored"}
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
         client.widen_column(TABLE, "price", "double")
@@ -132,8 +132,8 @@ def test_a_repeat_from_before_a_change_and_a_restore_is_not_sent_to_a_new_key(fr
     frail.run("backup", "--to", VAULT)
     frail.run("restore", "--from", VAULT, "--table", TABLE, "--as", "shop.copy")
 
-    assert answer_to(frail, "shop.copy", "exact", posts["exact"]) == "stored"
-    for key in ("rounded", "renamed"):
-        assert "do not send them under a new key" in answer_to(frail, "shop.copy", key, posts[key])
+    for key, row in posts.items():
+        assert answer_to(frail, "shop.copy", key, row) == "stored"
+    assert "already has other rows" in answer_to(frail, "shop.copy", "rounded", {"price": 0.3})
     assert "already has other rows" in answer_to(frail, "shop.copy", "later", {"price": 0.3})
     assert frail.scan("shop.copy").num_rows == 4

@@ -610,6 +610,7 @@ components:
       required: [op, table, table_id, schema, tablets, partition_by]
       properties:
         op: {const: create_table}
+        restoring: {type: string, description: 'Set by a restore, to keep writers out until finish_restore.'}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         schema: {$ref: '#/components/schemas/Schema'}
@@ -651,6 +652,7 @@ components:
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
             - {required: [kind, terms], properties: {kind: {enum: [partition_by, sort_by]}, terms: {type: array, items: {type: string}}}}
             - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
+            - {required: [kind], properties: {kind: {const: finish_restore}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
     BringColumnsCall:
       type: object
@@ -669,6 +671,7 @@ components:
         op: {const: drop_table}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
+        restoring: {type: string, description: Drops the table only while its rules have this.}
     TableStatsCall:
       type: object
       required: [op, table]
@@ -719,6 +722,7 @@ components:
               until_millis: {type: integer, format: int64}
               digest: {type: integer, format: int64}
               earlier_schema: {type: boolean}
+              schema_id: {type: integer, format: int32}
     SetDefaultRetentionCall:
       type: object
       required: [op, namespace, from_revision]
@@ -1249,6 +1253,7 @@ components:
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
             sorting: {type: object, description: 'Its keys are the sort order, each with a field_id and descending.'}
             gains_columns: {type: boolean, description: Whether it gains the columns that writers bring.}
+            restoring: {type: string, description: The source of a restore that has not finished. The table takes no writes until then.}
             retention: {type: object, required: [field_id, keep_millis], properties: {field_id: {type: integer}, keep_millis: {type: integer, format: int64}}}
     BaseTable:
       type: object

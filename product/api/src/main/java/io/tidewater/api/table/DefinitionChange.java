@@ -72,6 +72,19 @@ public sealed interface DefinitionChange {
         }
     }
 
+    /** Opens a restored table to writers. Its other tablets hear of that with a copy of the schema. */
+    @JsonTypeName("finish_restore")
+    record FinishRestore() implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            if (table.rules().restoring() == null) {
+                return table;
+            }
+            return (table.tablets() == 1 ? table : table.withSchema(table.schema()))
+                    .revised(table.rules().withRestoring(null));
+        }
+    }
+
     /** Rows that are merged from now on go by these transforms. Older files keep their partitions. */
     @JsonTypeName("partition_by")
     record PartitionBy(List<String> terms) implements DefinitionChange {

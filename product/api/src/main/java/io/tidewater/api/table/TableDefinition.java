@@ -2,6 +2,8 @@ package io.tidewater.api.table;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +105,8 @@ public record TableDefinition(
             Schema then = schemas.get(each.schemaId());
             for (PartitionTerm term : each.terms()) {
                 String name = term.fieldNameIn(then);
-                while (each.schemaId() > 0
+                // A clash is refused only in a new table's partitioning as it was typed.
+                while (!rules.partitionings().isEmpty()
                         && (names.containsValue(name)
                                 || (then.indexOf(name) >= 0
                                         && !(term.isIdentity()
@@ -139,6 +143,31 @@ public record TableDefinition(
         return last.textIn(next).equals(last.textIn(schema()))
                 ? withSchema(next)
                 : withSchema(next).revised(rules.withPartitionings(all));
+    }
+
+    /** The change that made this schema of the one before. Nothing if it only added or widened columns. */
+    public Optional<DefinitionChange> changeThatMade(int schemaId) {
+        Schema before = schemas.get(schemaId - 1);
+        Schema after = schemas.get(schemaId);
+        if (after.isExtensionOf(before)) {
+            return partitionings().stream()
+                    .filter(each -> each.schemaId() == schemaId)
+                    .findAny()
+                    .map(begun -> new DefinitionChange.PartitionBy(begun.textIn(after)));
+        }
+        Map<Integer, String> names = after.allFields().collect(Collectors.toMap(Field::id, Field::name));
+        return before.allFields()
+                .filter(field -> !field.name().equals(names.get(field.id())))
+                .findFirst()
+                .map(field -> {
+                    String path = before.pathTo(field.id()).stream()
+                            .map(Lexer::quoteName)
+                            .collect(Collectors.joining("."));
+                    String name = names.get(field.id());
+                    return name == null
+                            ? new DefinitionChange.DropColumn(path)
+                            : new DefinitionChange.RenameColumn(path, name);
+                });
     }
 
     public SchemaHistory history() {

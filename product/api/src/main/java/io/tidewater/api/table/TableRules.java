@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionings every one that the table has had, or none while its first holds as it was typed
  * @param writersMayReplace whether a commit may replace rows without the admin role
  * @param gainsColumns whether the table gains the columns that writers bring
+ * @param restoring names the source of a table whose restore has not finished. It takes no other writer, and may be dropped unasked
  */
 public record TableRules(
         int revision,
@@ -21,9 +22,10 @@ public record TableRules(
         boolean writersMayReplace,
         boolean gainsColumns,
         @Nullable Retention retention,
-        Sorting sorting)
+        Sorting sorting,
+        @Nullable String restoring)
         implements Rules {
-    public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE);
+    public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE, null);
 
     public TableRules {
         partitionings = List.copyOf(partitionings);
@@ -43,7 +45,8 @@ public record TableRules(
                 writersMayReplace,
                 gainsColumns,
                 retention == null ? null : retention.checkedAgainst(schema),
-                sorting.forNewTable(schema));
+                sorting.forNewTable(schema),
+                null);
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
@@ -58,26 +61,30 @@ public record TableRules(
     }
 
     public TableRules withRetention(@Nullable Retention other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, other, sorting);
+        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, other, sorting, restoring);
+    }
+
+    public TableRules withRestoring(@Nullable String source) {
+        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, sorting, source);
     }
 
     TableRules withRevision(int other) {
-        return new TableRules(other, partitionings, writersMayReplace, gainsColumns, retention, sorting);
+        return new TableRules(other, partitionings, writersMayReplace, gainsColumns, retention, sorting, restoring);
     }
 
-    TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others, writersMayReplace, gainsColumns, retention, sorting);
+    public TableRules withPartitionings(List<Partitioning> others) {
+        return new TableRules(revision, others, writersMayReplace, gainsColumns, retention, sorting, restoring);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
-        return new TableRules(revision, partitionings, allowed, gainsColumns, retention, sorting);
+        return new TableRules(revision, partitionings, allowed, gainsColumns, retention, sorting, restoring);
     }
 
     public TableRules withGainsColumns(boolean other) {
-        return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting);
+        return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting, restoring);
     }
 
     TableRules withSorting(Sorting other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, other);
+        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, other, restoring);
     }
 }

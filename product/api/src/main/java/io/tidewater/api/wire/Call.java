@@ -65,6 +65,7 @@ public sealed interface Call<R extends Reply> {
      * Creates a table under an id that the caller draws, so that a repeat is told from a rival.
      *
      * @param rules those of the table that {@code schema} was taken from, for a table that is to be like it
+     * @param restoring for {@link TableRules#restoring}. It is passed over below level 4
      */
     @JsonTypeName("create_table")
     record CreateTable(
@@ -73,11 +74,22 @@ public sealed interface Call<R extends Reply> {
             Schema schema,
             int tablets,
             List<String> partitionBy,
-            @Nullable TableRules rules)
+            @Nullable TableRules rules,
+            @Nullable String restoring)
             implements ToTablet<Reply.Table> {
 
         public CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy) {
             this(table, tableId, schema, tablets, partitionBy, null);
+        }
+
+        public CreateTable(
+                TableName table,
+                String tableId,
+                Schema schema,
+                int tablets,
+                List<String> partitionBy,
+                @Nullable TableRules rules) {
+            this(table, tableId, schema, tablets, partitionBy, rules, null);
         }
     }
 
@@ -130,8 +142,14 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
+    /** With {@code restoring}, it is refused unless the table's rules still have that. */
     @JsonTypeName("drop_table")
-    record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done> {}
+    record DropTable(
+            TableName table, String tableId, @Nullable String restoring) implements ToTablet<Reply.Done> {
+        public DropTable(TableName table, String tableId) {
+            this(table, tableId, null);
+        }
+    }
 
     /** A call for the shard at position 0, which decides every namespace's rules. */
     sealed interface ToNamespace<R extends Reply> extends Routed<R> {

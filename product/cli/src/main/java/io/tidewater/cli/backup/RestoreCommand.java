@@ -2,7 +2,6 @@ package io.tidewater.cli.backup;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
-import io.tidewater.api.time.Futures;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.ClusterFlags;
 import io.tidewater.cli.command.Exit;
@@ -16,12 +15,10 @@ import io.tidewater.core.format.backup.Loss;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.Destination;
-import io.tidewater.repair.restore.OneTable;
 import io.tidewater.repair.restore.Restore;
 import io.tidewater.repair.restore.Sources;
 import io.tidewater.store.StripedBucket;
 import io.tidewater.store.s3.S3Store;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -115,11 +112,11 @@ public final class RestoreCommand extends Action {
                 var session = new Session(cluster, terminal)) {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
             Source source = Sources.any(origin.stripes(), origin::beside, shop);
-            Long asOf = source.provenance().asOfMillis();
-            var restore = new TableRestore(
-                    session, terminal, target, asOf == null ? null : "the backup of " + Instant.ofEpochMilli(asOf));
-            TableRestore.Staged staged = Futures.await(OneTable.read(source, name, shop, restore::stage));
-            restore.commit(staged);
+            TableRestore.Staged staged = new TableRestore(session, terminal, target).run(source, name, shop);
+            Long asOf = staged.source().asOfMillis();
+            if (!staged.source().equals(source.provenance())) {
+                terminal.note("A later backup replaced the one that this began with, so the table is that one's.");
+            }
             var result = new TableReport(target, staged.rows(), asOf);
             if (staged.writer() == null) {
                 return report(
@@ -128,7 +125,7 @@ public final class RestoreCommand extends Action {
                         "An earlier run restored " + target
                                 + " from this backup, and it holds just those rows, so nothing was changed.");
             }
-            if (staged.source().rules().retention() != null) {
+            if (staged.model().rules().retention() != null) {
                 terminal.note(
                         "Its retention was left off, so that no restored row expires. See `tidewater table retention`.");
             }
@@ -182,11 +179,7 @@ public final class RestoreCommand extends Action {
         if (report.losses.size() > LOSSES_SHOWN) {
             lines.add("  and " + Units.number(report.losses.size() - LOSSES_SHOWN) + " more, which --json lists");
         }
-        if (!report.cursorsAhead.isEmpty()) {
-            lines.add("These jobs have read further than their input was restored, and will fail with bad_position:");
-            report.cursorsAhead.stream().map(RestoreCommand::describe).forEach(lines::add);
-            lines.add("To set them going without doubling rows, see \"After a restore\" in docs/batch-jobs.md.");
-        }
+        lines.addAll(JobsAhead.describe(report.cursorsAhead));
         String contents = Words.counted(report.tables, "table") + " and " + Words.counted(report.rows, "row")
                 + (report.asOfMillis == null ? "" : ", as of " + Units.instant(report.asOfMillis));
         if (report.finished) {
@@ -197,15 +190,6 @@ public final class RestoreCommand extends Action {
             lines.add("Put back what is missing and run it again, or add --yes to go on with " + contents + ".");
         }
         return String.join("\n", lines);
-    }
-
-    private static String describe(CursorAhead ahead) {
-        String input = ahead.input() == null
-                ? "no restored table"
-                : ahead.input()
-                        + (ahead.inputPosition() == null ? "" : ", which is restored up to " + ahead.inputPosition());
-        return "  %s \"%s\" of %s is at %s of %s"
-                .formatted(ahead.kind(), ahead.name(), ahead.table(), ahead.cursor(), input);
     }
 
     private static String describe(Loss loss) {

@@ -10,21 +10,32 @@ import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableRules;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.scan.Scan;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
+import io.tidewater.core.format.snapshot.StreamEntry;
+import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.TabletImage;
+import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.OneTable;
-import io.tidewater.repair.restore.RestoringTransaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -33,77 +44,154 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings one table into a running cluster, as a job would: it creates the table, stages the rows, and commits them in one step. So nothing
  * is written into the cluster's buckets behind its nodes' backs (journal/decisions/repair/restoring-one-table.md).
- *
- * @param backup names the backup, unless the source is a cluster, whose state has no name
+ * Until its last step the table is marked, and takes no other writer. No run carries on in another's table: it drops that.
  */
-record TableRestore(
-        Session session,
-        Terminal terminal,
-        TableName target,
-        @Nullable String backup) {
+final class TableRestore {
     /** Their names and cursors fit in one call. */
     private static final int WRITERS_AT_ONCE = 100;
 
     private static final int KEYS_AT_ONCE = 10_000;
 
     /** Rows that are all staged, or with no writer were committed by an earlier run. */
-    record Staged(@Nullable TransactionWriter writer, long rows, long rowsCounted, TableDefinition source) {}
+    record Staged(
+            @Nullable TransactionWriter writer,
+            long rows,
+            long rowsCounted,
+            TableDefinition model,
+            Provenance source) {}
 
-    Staged stage(OneTable source) {
-        TableDefinition model = source.image().definition();
-        String name = RestoringTransaction.nameFor(model);
-        Tables tables = session.tables();
-        Tables.Creation creation =
-                session.await(tables.unlessItExists(target, () -> tables.createLike(target, model, null, null)));
-        TableDefinition table = creation.table().definition();
-        Optional<TransactionState> earlier = session
-                .await(session.transactions().list(target))
-                .stream()
-                .filter(each -> each.name().equals(name))
-                .findFirst();
-        if (backup != null
-                && earlier.filter(run -> RestoringTransaction.isFrom(run, backup))
-                        .isPresent()) {
-            long restored = earlier.orElseThrow().rows();
-            if (!holdsJustTheRowsOf(source)) {
-                throw new TidewaterException(
-                        ErrorCode.TABLE_EXISTS,
-                        "table \"" + target + "\" was restored from this backup, and has changed since."
-                                + " Give another name with --as, or drop it first");
-            }
-            return new Staged(null, restored, 0, model);
-        }
-        if (!creation.isNew()
-                && !(isShapedLike(table, model)
-                        && earlier.map(run -> run.commits() == 0).orElseGet(this::isUnused))) {
-            throw new TidewaterException(
-                    ErrorCode.TABLE_EXISTS,
-                    "table \"" + target + "\" already exists. Give another name with --as, or drop it first");
-        }
-        TransactionWriter writer = session.await(session.transactions().open(target, name));
-        if (writer.commits() > 0 || !writer.table().id().equals(table.id())) {
-            throw new TidewaterException(ErrorCode.TABLE_EXISTS, "someone else has just restored or created " + target);
-        }
-        // The rows may be wanted just because they have expired.
-        session.await(tables.change(table, new DefinitionChange.SetRetention(null)));
-        source.image().tablets().forEach(tablet -> adoptWriters(tablet, model, table));
+    private final Session session;
+    private final Terminal terminal;
+    private final TableName target;
 
-        long rowsCounted = rowsCountedByWriters();
-        var bar = new ProgressBar(terminal, "Staging", 0);
-        var rows = new AtomicLong();
-        source.forEachBatch(batch -> {
-            session.await(writer.append(batch));
-            bar.show(rows.addAndGet(batch.rowCount()));
-        });
-        return new Staged(writer, rows.get(), rowsCounted, model);
+    /** The table that this run last created. */
+    private volatile @Nullable TableDefinition own;
+
+    TableRestore(Session session, Terminal terminal, TableName target) {
+        this.session = session;
+        this.terminal = terminal;
+        this.target = target;
     }
 
-    void commit(Staged staged) {
+    Staged run(Source source, TableName name, Workshop shop) {
+        Staged staged;
+        try {
+            staged = Futures.await(OneTable.read(source, name, shop, this::stage));
+        } catch (TidewaterException failure) {
+            TableDefinition unfinished = own;
+            if (unfinished != null
+                    && unfinished.rules().restoring() != null
+                    && !failure.code().retryable()) {
+                session.await(drop(unfinished).exceptionally(_ -> new Reply.Done()));
+            }
+            throw failure;
+        }
         if (staged.writer != null) {
-            session.await(staged.writer.commit(RestoringTransaction.cursorOf(backup, staged.rowsCounted)));
+            session.await(staged.writer.commit(RestoringTransaction.cursorOf(staged.source, staged.rowsCounted)));
+            if (staged.writer.table().rules().restoring() != null) {
+                change(staged.writer.table(), new DefinitionChange.FinishRestore());
+            }
         }
         // A small commit goes through the log, and stock readers should have it too.
         session.await(session.checkpoints().checkpoint(target));
+        return staged;
+    }
+
+    private Staged stage(OneTable from) {
+        TableDefinition model = from.image().definition();
+        Tables.Creation creation = create(model, RestoringTransaction.markOf(model, from.source()));
+        if (!creation.isNew()) {
+            return new Staged(null, rowsOfAnEarlierRun(from), 0, model, from.source());
+        }
+        own = creation.table().definition();
+        TableDefinition table = repeatChanges(creation.table().definition(), model);
+        TransactionWriter writer =
+                session.await(session.transactions().open(target, RestoringTransaction.nameFor(model)));
+        if (!writer.table().id().equals(table.id())) {
+            throw taken("has just been restored or created by someone else");
+        }
+        from.image().tablets().forEach(tablet -> adoptWriters(tablet, table));
+
+        var bar = new ProgressBar(terminal, "Staging", 0);
+        var rows = new AtomicLong();
+        from.forEachBatch(batch -> {
+            session.await(writer.append(batch));
+            bar.show(rows.addAndGet(batch.rowCount()));
+        });
+        return new Staged(writer, rows.get(), rowsCountedByWriters(from.image()), model, from.source());
+    }
+
+    /** Makes the table as the model began, or gives the finished one that has its name. */
+    private Tables.Creation create(TableDefinition model, String mark) {
+        TableDefinition first = model.upTo(0);
+        while (true) {
+            var call = new Call.CreateTable(
+                    target,
+                    UUID.randomUUID().toString(),
+                    first.schema(),
+                    model.tablets(),
+                    first.partitionBy(),
+                    TableRules.NONE.withPartitionings(first.rules().partitionings()),
+                    mark);
+            Tables.Creation creation = session.await(session.tables().unlessItExists(target, () -> session.call(call)));
+            TableDefinition table = creation.table().definition();
+            if (creation.isNew() || table.rules().restoring() == null) {
+                return creation;
+            }
+            session.await(drop(table));
+        }
+    }
+
+    /** It is refused if the table's own run has finished meanwhile. */
+    private CompletableFuture<Reply.Done> drop(TableDefinition unfinished) {
+        return session.call(
+                new Call.DropTable(target, unfinished.id(), unfinished.rules().restoring()));
+    }
+
+    /** Former names, partition fields and the keys of posts all go by earlier schemas, so the table is taken through each. */
+    private TableDefinition repeatChanges(TableDefinition created, TableDefinition model) {
+        // The rows may be wanted just because they have expired.
+        TableDefinition table = change(created, new DefinitionChange.SetRetention(null));
+        for (int id = 1; id <= model.schemaId(); id++) {
+            Optional<DefinitionChange> change = model.changeThatMade(id);
+            table = change.isPresent()
+                    ? change(table, change.get())
+                    : session.await(session.call(new Call.AlterTable(
+                                    target, table.id(), id - 1, model.schemas().get(id))))
+                            .definition();
+        }
+        TableRules rules = model.rules();
+        table = change(table, new DefinitionChange.SortBy(rules.sorting().textIn(model.schema())));
+        table = change(table, new DefinitionChange.AllowReplace(rules.writersMayReplace()));
+        table = change(table, new DefinitionChange.GainColumns(rules.gainsColumns()));
+        if (!table.schemas().equals(model.schemas())) {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT, "someone has changed the columns of " + target + " during its restore");
+        }
+        return table;
+    }
+
+    private TableDefinition change(TableDefinition table, DefinitionChange change) {
+        return session.await(session.tables().change(table, change)).definition();
+    }
+
+    /** Fails unless the table is just what a run from the same backup left. */
+    private long rowsOfAnEarlierRun(OneTable from) {
+        String name = RestoringTransaction.nameFor(from.image().definition());
+        TransactionState earlier = session.await(session.transactions().list(target)).stream()
+                .filter(each -> each.name().equals(name) && RestoringTransaction.isFrom(each, from.source()))
+                .findAny()
+                .orElseThrow(() -> taken("already exists"));
+        if (!holdsJustTheRowsOf(from)) {
+            throw taken("was restored from this backup, and has changed since");
+        }
+        return earlier.rows();
+    }
+
+    private TidewaterException taken(String how) {
+        return new TidewaterException(
+                ErrorCode.TABLE_EXISTS,
+                "table \"" + target + "\" " + how + ". Give another name with --as, or drop it first");
     }
 
     /** No count or position tells: a job may have written beside the restore, and as many rows may have been deleted. */
@@ -128,38 +216,24 @@ record TableRestore(
                 .sum();
     }
 
-    private static boolean isShapedLike(TableDefinition table, TableDefinition model) {
-        return !table.id().equals(model.id())
-                && table.schema().equals(model.schema())
-                && table.tablets() == model.tablets();
-    }
-
-    /** The table is asked, since a killed run may have given it writers that this source no longer has. */
-    private long rowsCountedByWriters() {
-        return session.await(session.streams().list(target)).stream()
-                        .mapToLong(StreamState::nextOffset)
+    private static long rowsCountedByWriters(TableImage table) {
+        return table.tablets().stream()
+                        .flatMap(tablet -> tablet.streams().stream())
+                        .mapToLong(StreamEntry::nextOffset)
                         .sum()
-                + session.await(session.transactions().list(target)).stream()
-                        .mapToLong(each -> each.rows() - RestoringTransaction.rowsCountedAgain(each))
+                + table.tablets().getFirst().transactions().stream()
+                        .mapToLong(each -> each.rows() - RestoringTransaction.rowsCountedAgain(each.state()))
                         .sum();
     }
 
-    /** As a run leaves it that is killed right after the creation. */
-    private boolean isUnused() {
-        return session.await(session.tables().stats(target)).rows() == 0
-                && session.await(session.streams().list(target)).isEmpty()
-                && session.await(session.transactions().list(target)).isEmpty();
-    }
-
-    /** Before the rows, so that a job which starts too soon still resumes from its cursor. */
-    private void adoptWriters(TabletImage tablet, TableDefinition model, TableDefinition table) {
+    private void adoptWriters(TabletImage tablet, TableDefinition table) {
         tablet.streams().stream()
                 .map(stream -> new StreamState(stream.name(), 0, stream.nextOffset(), stream.cursor(), stream.epoch()))
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(
                         new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of(), null))));
         tablet.keys().stream()
-                .map(key -> key.state(model.schemaId()))
+                .map(SavedKey::state)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some))));

@@ -5,6 +5,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableName;
+import io.tidewater.cli.backup.JobsAhead;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Consent;
 import io.tidewater.cli.command.Exit;
@@ -136,7 +137,13 @@ public final class AcceptLossCommand extends Action {
             text.append("\n  Any table that only the lost objects knew of is gone too, and cannot be named.");
             text.append("\n  If the bucket was wound back, or is a copy, do not go on: use `tidewater restore`.");
         }
-        return text.append(unreadable(plan)).toString();
+        plan.defaultRetentions()
+                .forEach((namespace, retention) -> text.append("\n  The default retention of " + namespace
+                        + " is turned off. It was " + retention.asFlags() + "."));
+        text.append(unreadable(plan));
+        JobsAhead.describe(plan.cursorsAhead())
+                .forEach(line -> text.append('\n').append(line));
+        return text.toString();
     }
 
     private static String fateOf(TableName table, Repair.Plan plan) {
@@ -186,6 +193,10 @@ public final class AcceptLossCommand extends Action {
                 "tables_unreadable",
                 plan.unreadable().keySet(),
                 "retentions_turned_off",
-                plan.retentions()));
+                plan.retentions(),
+                "default_retentions_turned_off",
+                plan.defaultRetentions(),
+                "cursors_ahead",
+                plan.cursorsAhead()));
     }
 }

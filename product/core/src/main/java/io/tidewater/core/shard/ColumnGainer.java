@@ -64,7 +64,7 @@ final class ColumnGainer {
             TableDefinition table = home.definition();
             TableDefinition known = table.upTo(call.schemaId());
             boolean lacksSome = !table.history().with(call.columns()).equals(table.schema());
-            if (!table.rules().gainsColumns()) {
+            if (!table.rules().gainsColumns() || table.rules().restoring() != null) {
                 return Futures.completed(new Reply.Table(known, home.home().base(), views.receipt(home)));
             }
             table.history().movedName(call.schemaId()).ifPresent(name -> {

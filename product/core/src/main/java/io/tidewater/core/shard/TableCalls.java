@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Creating, describing, altering, dropping and listing tables. */
 final class TableCalls {
@@ -64,13 +65,13 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> create(Call.CreateTable call) {
-        var definition = new TableDefinition(
-                        call.table(),
-                        call.tableId(),
-                        call.tablets(),
-                        List.of(call.schema().validate()),
-                        call.partitionBy())
-                .revised(rulesFor(call));
+        var plain = new TableDefinition(
+                call.table(),
+                call.tableId(),
+                call.tablets(),
+                List.of(call.schema().validate()),
+                call.partitionBy());
+        TableDefinition definition = plain.revised(rulesFor(call, plain));
         CompletableFuture<Void> logged = manifest.named(call.table(), 0) == null
                 ? logCreation(placed(definition))
                 : context.log().barrier(Pace.NOW);
@@ -87,12 +88,23 @@ final class TableCalls {
         });
     }
 
-    private TableRules rulesFor(Call.CreateTable call) {
+    private TableRules rulesFor(Call.CreateTable call, TableDefinition plain) {
         TableRules given = call.rules() == null ? TableRules.NONE : call.rules().forNewTable(call.schema());
+        if (call.rules() != null && !call.rules().partitionings().isEmpty() && isAtLevel4()) {
+            // The model's partition fields may have other names than the usual ones, which columns then have.
+            given = given.withPartitionings(plain.partitionings());
+        }
+        if (call.restoring() != null && isAtLevel4()) {
+            return given.withRestoring(call.restoring());
+        }
         Retention.ByName usual = manifest.rulesOf(call.table().namespace()).retention();
         return given.retention() == null && usual != null && usual.fits(call.schema())
                 ? given.withRetention(usual.boundTo(call.schema()))
                 : given;
+    }
+
+    private boolean isAtLevel4() {
+        return context.env().level().current() >= 4;
     }
 
     /** A creation that meets a lost bucket is sent again, and by then the bucket is known to be silent. */
@@ -212,11 +224,14 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> drop(Call.DropTable call) {
+        requireLevelFor(call.restoring());
         return context.log()
-                .submit(new LogRecord.Drop(new TabletRef(call.table(), call.tableId(), 0)), Pace.NOW)
+                .submit(new LogRecord.Drop(new TabletRef(call.table(), call.tableId(), 0), call.restoring()), Pace.NOW)
                 .thenCompose(outcome -> {
                     Tablet home = manifest.named(call.table(), 0);
-                    if (home != null && home.definition().id().equals(call.tableId())) {
+                    if (home != null
+                            && home.isDropped()
+                            && home.definition().id().equals(call.tableId())) {
                         waiters.changed(home);
                         return intents.finish(home).thenApply(_ -> new Reply.Done());
                     }
@@ -225,7 +240,15 @@ final class TableCalls {
                 });
     }
 
+    /** Nodes learn of a new level one after another. */
+    private void requireLevelFor(@Nullable String restoring) {
+        if (restoring != null && !isAtLevel4()) {
+            throw new TidewaterException(ErrorCode.BUSY, "this node has not reached level 4");
+        }
+    }
+
     CompletableFuture<Reply> install(Call.InstallTablet call) {
+        requireLevelFor(call.definition().rules().restoring());
         return context.log()
                 .commit(new LogRecord.Install(call.definition(), call.tablet(), call.firstSchemaId()), Pace.NOW)
                 .thenApply(_ -> reinstaller.afterInstall(call));

@@ -15,6 +15,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Transactions;
 import io.tidewater.core.table.PublishWaiters;
@@ -78,6 +79,9 @@ final class TransactionCalls {
 
     CompletableFuture<Reply> delete(Call.DeleteTransaction call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
+        Optional.ofNullable(context.manifest().find(ref))
+                .ifPresent(home ->
+                        RestoringTransaction.requireSpare(home.transactions().named(call.name())));
         return context.log()
                 .submit(new LogRecord.Forget(ref, call.name(), call.token()), Pace.NOW)
                 .thenApply(Replies::of);

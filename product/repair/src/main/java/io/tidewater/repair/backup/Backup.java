@@ -3,6 +3,7 @@ package io.tidewater.repair.backup;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Levels;
@@ -13,6 +14,7 @@ import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.format.record.SavedNamespace;
+import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Reservation;
@@ -60,6 +62,8 @@ public final class Backup implements Source.Sink {
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
+    private final Set<String> tableIds = ConcurrentHashMap.newKeySet();
+    private final Map<TableName, String> restoring = new ConcurrentHashMap<>();
 
     private Backup(ObjectStore backup, Workshop shop, Stock stock, long run, boolean trustsCopies) {
         this.backup = backup;
@@ -139,9 +143,11 @@ public final class Backup implements Source.Sink {
         // A bucket that was wound back whole shows no sign of it, and the last backup may have the only copy of its
         // rows.
         return runs.lastFinished()
-                .thenAccept(last -> last.ifPresent(
-                        earlier -> source.requirePassed(earlier.result().logEnds())))
-                .thenCompose(_ -> source.copyTo(this))
+                .thenCompose(last -> {
+                    last.ifPresent(
+                            earlier -> source.requirePassed(earlier.result().logEnds()));
+                    return source.copyTo(this).thenRun(() -> last.ifPresent(this::requireNoRestoreNeeds));
+                })
                 .thenCompose(_ -> namespaces.isEmpty()
                         ? Futures.done()
                         : store(new IndexPart(List.of(), List.of(), SavedNamespace.newestOf(namespaces.stream()))))
@@ -152,6 +158,18 @@ public final class Backup implements Source.Sink {
                         begun.entry().source(),
                         new RunResult(tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds(), List.of())))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
+    }
+
+    /** A dropped table that is on its way back would go from the backup before its rows are in the cluster. */
+    private void requireNoRestoreNeeds(Runs.Run last) {
+        restoring.forEach((table, mark) -> {
+            if (RestoringTransaction.isFrom(mark, last.entry().source())
+                    && tableIds.stream().noneMatch(mark::startsWith)) {
+                throw refusal(
+                        table + " is being restored from the last backup, which may hold the only copy of its rows, and"
+                                + " stays as it was. Finish that restore, or drop the table");
+            }
+        });
     }
 
     /** A later entry may mean that the number which this run took was only free again. The later run then clears up. */
@@ -184,6 +202,9 @@ public final class Backup implements Source.Sink {
             if (!table.flaws().isEmpty()) {
                 throw damage("in " + table.name() + ", " + table.flaws().getFirst());
             }
+            tableIds.add(table.definition().id());
+            Optional.ofNullable(table.definition().rules().restoring())
+                    .ifPresent(mark -> restoring.put(table.name(), mark));
             table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
         }
         return shop.tables()

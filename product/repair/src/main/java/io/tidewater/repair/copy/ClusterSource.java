@@ -77,6 +77,11 @@ public final class ClusterSource implements Source {
     }
 
     @Override
+    public boolean mayLackNamespaceRules() {
+        return reader.foundEveryLogShort();
+    }
+
+    @Override
     public CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore) {
         return eachShard(
                         reader.roots(),

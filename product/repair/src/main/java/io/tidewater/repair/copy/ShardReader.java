@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads shards' logs to their ends, as a standby does, and claims nothing. Thread-safe. */
 public final class ShardReader {
+    /** A reader that has had to start again this often is too slow for its shard, and might never end. */
+    private static final int MOST_STARTS = 100;
+
     /** What is left of a shard whose log may have lost objects, and how far that log is known to have come. */
     public record Remains(Manifest manifest, long reached, Set<TableName> tablesBeyond) {}
 
@@ -46,6 +50,7 @@ public final class ShardReader {
         private @Nullable Manifest building;
         private Replay.@Nullable Result<Manifest> last;
         private @Nullable List<Manifest> salvaged;
+        private int starts;
 
         /** @param watcher sees each state, and may forget tablets */
         Tail(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {
@@ -61,6 +66,7 @@ public final class ShardReader {
         }
 
         private Manifest begin(Snapshot snapshot) {
+            countStart();
             var manifest = new Manifest(snapshot);
             watcher.accept(manifest);
             building = manifest;
@@ -80,16 +86,25 @@ public final class ShardReader {
                     .exceptionallyCompose(this::salvage);
         }
 
-        /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this does not. */
+        /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this goes on for longer. */
         private CompletableFuture<Replay.Result<Manifest>> outlastTrims(long snapshotBefore) {
-            return readToEnd()
-                    .exceptionallyCompose(
-                            failure -> !TidewaterException.from(failure).code().retryable()
-                                    ? Futures.failed(failure)
-                                    : replay.newestSnapshot(shard)
-                                            .thenCompose(now -> now == snapshotBefore
-                                                    ? Futures.failed(failure)
-                                                    : outlastTrims(now)));
+            return readToEnd().exceptionallyCompose(failure -> {
+                if (!TidewaterException.from(failure).code().retryable()) {
+                    return Futures.failed(failure);
+                }
+                countStart();
+                return replay.newestSnapshot(shard)
+                        .thenCompose(now -> now == snapshotBefore ? Futures.failed(failure) : outlastTrims(now));
+            });
+        }
+
+        private void countStart() {
+            if (++starts > MOST_STARTS) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "the log of shard " + shard + " is trimmed faster than it can be read from here."
+                                + " Run this nearer the store, or give the nodes a longer pack-interval");
+            }
         }
 
         /** Rule R4. The log after a state is trimmed only once a snapshot beyond that state is stored. */
@@ -122,8 +137,10 @@ public final class ShardReader {
             return salvager.salvage(shard, cause).thenApply(shards -> {
                 shards.stream()
                         .filter(left -> left.manifest.position() < left.reached)
-                        .map(ShardReader::lossOf)
-                        .forEach(losses);
+                        .forEach(left -> {
+                            shortLogs.add(left.manifest.shard().name());
+                            losses.accept(lossOf(left));
+                        });
                 salvaged = shards.stream().map(Remains::manifest).toList();
                 salvaged.forEach(ShardReader.this::noteEnd);
                 salvaged.forEach(watcher);
@@ -139,6 +156,7 @@ public final class ShardReader {
     private final Salvager salvager;
     private final Map<String, LogEnd> ends = new ConcurrentSkipListMap<>();
     private final Map<String, LogEnd> firstEnds = new ConcurrentSkipListMap<>();
+    private final Set<String> shortLogs = ConcurrentHashMap.newKeySet();
     private volatile List<LogEnd> passed = List.of();
 
     /** The {@code marks} must be older than any reading, or a log that has only grown would look short. */
@@ -164,6 +182,10 @@ public final class ShardReader {
 
     List<LogEnd> firstEnds() {
         return List.copyOf(firstEnds.values());
+    }
+
+    boolean foundEveryLogShort() {
+        return shortLogs.containsAll(firstEnds.keySet());
     }
 
     /** Positions and origins carry on through a split. */

@@ -32,6 +32,11 @@ public interface Source {
         return List.of();
     }
 
+    /** Whether every shard has lost the end of its log. Each has the namespaces' rules, so one whole log is enough. */
+    default boolean mayLackNamespaceRules() {
+        return false;
+    }
+
     /** Whether it holds no more than it did for this finished restore. */
     CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore);
 

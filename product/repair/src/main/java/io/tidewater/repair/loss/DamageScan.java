@@ -40,7 +40,7 @@ final class DamageScan {
     private final List<DamagedLog> unsplit = new ArrayList<>();
     private final List<DamagedLog> unclosed = new ArrayList<>();
     private final List<Snapshot> closings = new ArrayList<>();
-    private final List<LogObject> standIns = new ArrayList<>();
+    private final List<DamagedLog> all = new ArrayList<>();
 
     /** The evidence must be older than this reading, or a log that has only grown would look short. */
     DamageScan(ObjectStore store, List<ShardId> roots, HighWaterMarks highWater, Map<String, Long> uploadEpochs) {
@@ -62,7 +62,20 @@ final class DamageScan {
 
     /** A claim for each position that a snapshot covers, and that has lost its claim or split. */
     List<LogObject> standIns() {
-        return standIns;
+        return all.stream().flatMap(left -> left.standIns(false)).toList();
+    }
+
+    /** The same for those that are there but damaged. It reads every one. */
+    List<LogObject> fetchStandInsForDamaged() {
+        return all.stream()
+                .flatMap(left -> left.standIns(true))
+                .gather(Gatherers.mapConcurrent(
+                        OBJECTS_AT_ONCE,
+                        claim -> await(store.find(claim.key()))
+                                .filter(Envelope::isDamaged)
+                                .map(_ -> claim)))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Every log that an owner could still write to. */
@@ -96,7 +109,7 @@ final class DamageScan {
             left = read(shard, start, highWater.reached(shard));
         }
         Manifest manifest = left.manifest();
-        standIns.addAll(left.standIns());
+        all.add(left);
         if (!manifest.isSplit() && !hasChildren) {
             unsplit.add(left);
             return;

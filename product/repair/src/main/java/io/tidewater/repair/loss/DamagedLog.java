@@ -79,11 +79,10 @@ record DamagedLog(
     }
 
     /** Rule R3: a deposed owner could write where a fence has gone. No replay follows an epoch of 0. */
-    List<LogObject> standIns() {
+    Stream<LogObject> standIns(boolean ofStoredFences) {
         return manifest.chain().kept(manifest.fences()).stream()
-                .filter(place -> !fences.contains(place))
-                .map(this::standIn)
-                .toList();
+                .filter(place -> fences.contains(place) == ofStoredFences)
+                .map(this::standIn);
     }
 
     /**

@@ -21,6 +21,7 @@ import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.SavedTransaction;
@@ -33,6 +34,7 @@ import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.core.shard.state.ReferencedObjects;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.repair.copy.Cursors;
 import io.tidewater.store.ObjectStore;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -77,6 +79,8 @@ public final class Repair {
      * @param stopped those whose streams a run that was cut short may have stopped
      * @param unreadable for each table that needs an upload which is gone, one such key
      * @param retentions those that will be turned off
+     * @param defaultRetentions the same, by namespace
+     * @param cursorsAhead those that hold a position which is given up
      */
     public record Plan(
             List<Loss> losses,
@@ -89,7 +93,9 @@ public final class Repair {
             Set<TableName> ahead,
             Set<TableName> stopped,
             SortedMap<TableName, String> unreadable,
-            SortedMap<TableName, Retention.ByName> retentions) {}
+            SortedMap<TableName, Retention.ByName> retentions,
+            SortedMap<String, Retention.ByName> defaultRetentions,
+            List<CursorAhead> cursorsAhead) {}
 
     private final ObjectStore store;
     private final Lake lake;
@@ -143,24 +149,34 @@ public final class Repair {
         var vanished = new TreeSet<>(tables);
         vanished.removeAll(tablesIn(shards.stream()));
         vanished.addAll(mending.vanished());
+        var cursors = new Cursors();
+        if (!losses.isEmpty()) {
+            tabletsIn(shards.stream()).forEach(cursors::add);
+        }
         return new Plan(
                 losses,
                 remains.closings().stream().map(last -> last.shard().name()).toList(),
                 unfinished(shards),
-                remains.standIns().stream().map(LogObject::key).toList(),
+                Stream.concat(remains.standIns().stream(), remains.fetchStandInsForDamaged().stream())
+                        .map(LogObject::key)
+                        .toList(),
                 tables,
                 vanished,
                 mending.holed(),
                 mending.ahead(),
                 stopped,
                 unreadable(shards),
-                mending.retentions());
+                mending.retentions(),
+                mending.defaultRetentions(),
+                cursors.ahead());
     }
 
     /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
     public void accept(Plan plan) {
         if (!plan.unfenced().isEmpty()) {
-            read().standIns().forEach(this::store);
+            DamageScan found = read();
+            found.standIns().forEach(this::store);
+            found.fetchStandInsForDamaged().forEach(this::replace);
         }
         DamageScan remains;
         if (!plan.losses().isEmpty() || !plan.barred().isEmpty()) {
@@ -177,7 +193,11 @@ public final class Repair {
         }
         // They have been copied aside, and snapshots cover their positions.
         await(store.delete(remains.damagedSnapshots()));
-        remains.replacements().forEach(claim -> await(store.upload(claim.key(), claim.encode())));
+        remains.replacements().forEach(this::replace);
+    }
+
+    private void replace(LogObject claim) {
+        await(store.upload(claim.key(), claim.encode()));
     }
 
     /**

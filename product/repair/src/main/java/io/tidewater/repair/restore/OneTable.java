@@ -9,6 +9,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Loss;
+import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
@@ -34,24 +35,38 @@ import org.jspecify.annotations.Nullable;
 public final class OneTable {
     private static final long HANDFUL_BYTES = 32 << 20;
 
+    private final Provenance source;
     private final TableImage image;
     private final Source.Batch batch;
     private final Workshop shop;
 
-    private OneTable(TableImage image, Source.Batch batch, Workshop shop) {
+    private OneTable(Provenance source, TableImage image, Source.Batch batch, Workshop shop) {
+        this.source = source;
         this.image = image;
         this.batch = batch;
         this.shop = shop;
     }
 
     /**
-     * Gives the table to {@code reader}, on a thread that may block, and again if a running cluster replaces one of its objects before
-     * that is read. It fails if the source lacks the table, or any part of it.
+     * Gives the table to {@code reader}, on a thread that may block, and again if a running cluster or a later backup replaces one of its
+     * objects before that is read. It fails if the source lacks the table, or any part of it.
      */
     public static <T> CompletableFuture<T> read(
             Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
-        var search = new Search<>(name, shop, reader);
-        return source.copyTo(search).thenApply(_ -> search.outcome());
+        var search = new Search<>(source.provenance(), name, shop, reader);
+        return source.copyTo(search)
+                .thenApply(_ -> search.outcome())
+                .exceptionallyCompose(failure ->
+                        TidewaterException.from(failure).code() != ErrorCode.CORRUPT
+                                ? Futures.failed(failure)
+                                : source.successor()
+                                        .thenCompose(
+                                                later -> later.map(successor -> read(successor, name, shop, reader))
+                                                        .orElseGet(() -> Futures.failed(failure))));
+    }
+
+    public Provenance source() {
+        return source;
     }
 
     public TableImage image() {
@@ -114,13 +129,15 @@ public final class OneTable {
     }
 
     private static final class Search<T> implements Source.Sink {
+        private final Provenance source;
         private final TableName name;
         private final Workshop shop;
         private final Function<OneTable, T> reader;
         private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
         private volatile @Nullable T result;
 
-        Search(TableName name, Workshop shop, Function<OneTable, T> reader) {
+        Search(Provenance source, TableName name, Workshop shop, Function<OneTable, T> reader) {
+            this.source = source;
             this.name = name;
             this.shop = shop;
             this.reader = reader;
@@ -139,8 +156,12 @@ public final class OneTable {
             if (!table.flaws().isEmpty()) {
                 throw notWhole(table.flaws().getFirst());
             }
+            if (table.definition().rules().restoring() != null) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST, "the source's " + name + " is itself a restore that had not finished");
+            }
             try {
-                result = reader.apply(new OneTable(table, batch, shop));
+                result = reader.apply(new OneTable(source, table, batch, shop));
             } catch (RuntimeException failure) {
                 Unreadable object = Unreadable.from(failure);
                 if (batch.isLost(name, object.key())) {

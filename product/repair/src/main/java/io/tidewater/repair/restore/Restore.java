@@ -16,6 +16,7 @@ import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.repair.copy.Cursors;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.TableImage;
@@ -172,6 +173,11 @@ public final class Restore implements Source.Sink {
             Source source, NewCluster cluster, Workshop shop) {
         var restore = new Restore(cluster, shop);
         return source.copyTo(restore)
+                .thenRun(() -> {
+                    if (source.mayLackNamespaceRules()) {
+                        restore.turnOffDefaultRetentions();
+                    }
+                })
                 .thenCompose(_ ->
                         restore.losses.isEmpty() ? Futures.completed(Optional.<Source>empty()) : source.successor())
                 .thenCompose(later -> later.map(successor -> copyAll(successor, cluster, shop))
@@ -245,6 +251,19 @@ public final class Restore implements Source.Sink {
             lose(lossOf(moved));
         }
         states.add(harmed.contains(moved.image().name()) ? withoutRetention(moved) : moved);
+    }
+
+    private void turnOffDefaultRetentions() {
+        for (SavedNamespace namespace : SavedNamespace.newestOf(namespaces.stream())) {
+            Retention.ByName retention = namespace.restore().retention();
+            if (retention != null) {
+                namespaces.add(namespace.withoutRetention());
+                lose(new Loss(
+                        List.of(),
+                        "the default retention of " + namespace.name() + " is turned off. It was "
+                                + retention.asFlags()));
+            }
+        }
     }
 
     /** What is lost may have turned it off or made it longer. */

@@ -13,12 +13,12 @@ import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
-import io.tidewater.repair.restore.RestoringTransaction;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +76,11 @@ final class TableCheck {
         if (base.problems().isEmpty()) {
             await(lake.keysOf(home.base())).forEach(inventory::use);
             checkGenerations(table, home, base);
+        }
+        if (RestoringTransaction.isUnfinished(table, first.transactions().entries())) {
+            faults.add(
+                    "the restore of %s has not finished, so its rows are missing. Run it again, or drop the table",
+                    table.name());
         }
         long unpublished = 0;
         long acknowledged = first.transactions().entries().stream()

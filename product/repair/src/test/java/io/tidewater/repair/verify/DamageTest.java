@@ -14,13 +14,14 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.TrashList;
+import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.repair.loss.StoredCluster;
-import io.tidewater.repair.restore.RestoringTransaction;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
@@ -256,7 +257,7 @@ class DamageTest {
                 0,
                 1,
                 rows,
-                RestoringTransaction.cursorOf("a backup", counted),
+                RestoringTransaction.cursorOf(new Provenance(null, List.of(), 1, 0L), counted),
                 List.of(),
                 1,
                 false);

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a call must satisfy whatever the state of the cluster. The protocol never sees one that does not. */
@@ -83,6 +84,7 @@ public final class CallRules {
                 within("the length of partition_by", create.partitionBy().size(), 0, 32);
                 create.partitionBy().forEach(transform -> name("partition_by", transform, MAX_SHORT_TEXT));
                 schema(create.schema());
+                cursor(create.restoring());
             }
             case Call.AlterTable alter -> {
                 tableId(alter.tableId());
@@ -137,7 +139,10 @@ public final class CallRules {
             case Call.ToNamespace<?> to -> TableName.requireNamespace(to.namespace());
             case Call.AdoptWriters adopt -> writers(adopt);
             case Call.ConvertRows convert -> schema(convert.schema());
-            case Call.DropTable drop -> tableId(drop.tableId());
+            case Call.DropTable drop -> {
+                tableId(drop.tableId());
+                cursor(drop.restoring());
+            }
             case Call.FindKey find -> {
                 tableId(find.tableId());
                 key(find.key());
@@ -191,6 +196,10 @@ public final class CallRules {
             within("rows", transaction.rows(), 0, MAX_COUNTER);
             cursor(transaction.cursor());
         }
+        Stream.ofNullable(adopt.keys())
+                .flatMap(List::stream)
+                .flatMap(key -> Stream.ofNullable(key.schemaId()))
+                .forEach(schemaId -> within("schema_id", schemaId, 0, Integer.MAX_VALUE));
     }
 
     private static void parts(List<Part> parts, int fewest) {

@@ -118,6 +118,31 @@ class BackupTest {
     }
 
     @Test
+    void aRunThatEveryTrimOutrunsEndsAndSaysWhy() {
+        try (var story = new Story()) {
+            var host = new Host(story.world, "backup");
+            Predicate<StoreRequest> readsLog =
+                    request -> request.sender().equals(host) && request.key().endsWith("/log/");
+            var listing = story.hold(readsLog);
+            CompletableFuture<?> backedUp = Backups.calm(story.cluster).backUp(host);
+
+            for (int trims = 0; trims < 200 && !backedUp.isDone(); trims++) {
+                story.pass(1);
+                host.pause();
+                story.write(1);
+                story.cleanUp();
+                listing.lift();
+                story.pass(1);
+                listing = story.hold(readsLog);
+                host.wake();
+            }
+
+            assertThat(backedUp).isCompletedExceptionally();
+            assertThat(backedUp.exceptionNow()).hasMessageContaining("trimmed faster");
+        }
+    }
+
+    @Test
     void aRunThatWakesAfterALaterOneHasFinishedDoesNotReplaceIt() {
         try (var story = new Story()) {
             story.write(1);

@@ -11,6 +11,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +102,16 @@ public sealed interface LogRecord {
     /** At the home: every tablet now has this many schemas. */
     record Installed(TabletRef tablet, int schemas) implements OfTablet {}
 
-    /** At the home: the table is gone, and its tablets are to be removed. */
-    record Drop(TabletRef tablet) implements OfTablet {}
+    /**
+     * At the home: the table is gone, and its tablets are to be removed.
+     *
+     * @param restoring if present, the record is refused unless the table is still being restored from that source
+     */
+    record Drop(TabletRef tablet, @Since(4) @Nullable String restoring) implements OfTablet {
+        public Drop(TabletRef tablet) {
+            this(tablet, null);
+        }
+    }
 
     /** Only in format 1 is {@code once} false: a writer that has been replaced could then open the stream again. */
     record Open(TabletRef tablet, String stream, String writer, long epoch, boolean once) implements OfTablet {

@@ -3,6 +3,7 @@ package io.tidewater.core.format.record;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.table.KeyState;
+import java.util.Objects;
 
 /**
  * What a tablet remembers of a post.
@@ -17,16 +18,22 @@ public record SavedKey(long high, long low, long untilMillis, int schemaId, long
     private static final int IN_DOUBT = -1;
     private static final int LEFT_BEHIND = -2;
 
-    /** For a table whose first schema is the last of the table that had the key. */
     public static SavedKey adopted(KeyState key) {
         Long digest = key.digest();
-        int schemaId = digest == null ? IN_DOUBT : Boolean.TRUE.equals(key.earlierSchema()) ? LEFT_BEHIND : 0;
-        return new SavedKey(key.high(), key.low(), key.untilMillis(), schemaId, digest == null ? 0 : digest);
+        int schemaId =
+                Objects.requireNonNullElse(key.schemaId(), Boolean.TRUE.equals(key.earlierSchema()) ? LEFT_BEHIND : 0);
+        return new SavedKey(
+                key.high(),
+                key.low(),
+                key.untilMillis(),
+                digest == null ? IN_DOUBT : schemaId,
+                digest == null ? 0 : digest);
     }
 
-    /** Takes the last schema's id of the table that has this key. */
-    public KeyState state(int lastSchemaId) {
-        return new KeyState(high, low, untilMillis, inDoubt() ? null : digest, schemaId != lastSchemaId);
+    /** For a table that has the same schemas. */
+    public KeyState state() {
+        return new KeyState(
+                high, low, untilMillis, inDoubt() ? null : digest, schemaId != 0, hasSchema() ? schemaId : null);
     }
 
     /** Whether a post can be read as this key's was, so that another digest proves other rows. */

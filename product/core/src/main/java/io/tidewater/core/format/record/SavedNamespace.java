@@ -60,6 +60,10 @@ public record SavedNamespace(
                 retention == null ? null : new Retention.ByName(retention.column, retention.keepMillis));
     }
 
+    public SavedNamespace withoutRetention() {
+        return retention == null ? this : of(restore().withRetention(null).withRevision(revision + 1), spreading);
+    }
+
     public boolean replaces(SavedNamespace old) {
         return revision > old.revision || (!spreading && restore().equals(old.restore()));
     }

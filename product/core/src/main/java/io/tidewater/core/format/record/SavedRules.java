@@ -5,6 +5,7 @@ import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.Sorting;
 import io.tidewater.api.table.TableRules;
+import io.tidewater.core.format.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ public record SavedRules(
         boolean writersMayReplace,
         boolean gainsColumns,
         @Nullable SavedRetention retention,
-        @Nullable SavedSorting sorting) {
+        @Nullable SavedSorting sorting,
+        @Since(4) @Nullable String restoring) {
     public record SavedSortKey(int fieldId, boolean descending) {}
 
     public record SavedSorting(int id, List<SavedSortKey> keys) {
@@ -77,7 +79,8 @@ public record SavedRules(
                                 : new SavedRetention(
                                         rules.retention().fieldId(),
                                         rules.retention().keepMillis()),
-                        SavedSorting.of(rules.sorting()));
+                        SavedSorting.of(rules.sorting()),
+                        rules.restoring());
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -93,6 +96,7 @@ public record SavedRules(
                         saved.retention == null
                                 ? null
                                 : new Retention(saved.retention.fieldId, saved.retention.keepMillis),
-                        SavedSorting.restore(saved.sorting));
+                        SavedSorting.restore(saved.sorting),
+                        saved.restoring);
     }
 }

@@ -234,6 +234,10 @@ public final class Manifest implements LogState {
     }
 
     private Outcome apply(LogRecord.OfTablet record, Tablet tablet) {
+        Outcome shut = UnfinishedRestores.obstacleTo(record, tablet.definition());
+        if (shut != null) {
+            return shut;
+        }
         switch (record) {
             case LogRecord.Append append -> {
                 return append(

@@ -20,11 +20,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +227,30 @@ public final class Reconciler {
                 mended.packs(),
                 mended.schemas(),
                 mended.tablets(),
-                SavedNamespace.newestOf(manifests.stream().flatMap(each -> each.namespaces().values().stream())));
+                namespaces()
+                        .map(each -> mayLackNamespaceRules() ? each.withoutRetention() : each)
+                        .toList());
+    }
+
+    /** The namespaces' retentions for new tables that have been turned off. */
+    public SortedMap<String, Retention.ByName> defaultRetentions() {
+        var defaults = new TreeMap<String, Retention.ByName>();
+        if (mayLackNamespaceRules()) {
+            namespaces()
+                    .forEach(each -> Optional.ofNullable(each.restore().retention())
+                            .ifPresent(retention -> defaults.put(each.name(), retention)));
+        }
+        return defaults;
+    }
+
+    /** A change is acknowledged only once every shard has it. */
+    private boolean mayLackNamespaceRules() {
+        return woundBack.size() == manifests.size();
+    }
+
+    private Stream<SavedNamespace> namespaces() {
+        return SavedNamespace.newestOf(manifests.stream().flatMap(each -> each.namespaces().values().stream()))
+                .stream();
     }
 
     /**

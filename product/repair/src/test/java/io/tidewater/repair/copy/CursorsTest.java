@@ -1,4 +1,4 @@
-package io.tidewater.repair.restore;
+package io.tidewater.repair.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +9,6 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.snapshot.SavedTransaction;
-import io.tidewater.repair.copy.TableImage;
-import io.tidewater.repair.copy.TabletImage;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

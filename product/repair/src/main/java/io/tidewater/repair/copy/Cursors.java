@@ -1,11 +1,11 @@
-package io.tidewater.repair.restore;
+package io.tidewater.repair.copy;
 
+import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.core.format.backup.CursorAhead;
-import io.tidewater.repair.copy.TableImage;
-import io.tidewater.repair.copy.TabletImage;
+import io.tidewater.core.shard.state.Tablet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Tables share no instant in a backup, so a job's output can be ahead of its input. This finds such cursors. Thread-safe. */
-final class Cursors {
+/** After a restore or a loss, a job's output can be ahead of its input. This finds such cursors. Thread-safe. */
+public final class Cursors {
     private record Saved(TableName table, String kind, String name, Position position) {}
 
     private record Kept(TableName table, Timeline.Span span, Position restored) {}
@@ -22,17 +22,34 @@ final class Cursors {
     private final List<Saved> cursors = new ArrayList<>();
     private final Map<Long, Kept> timelines = new HashMap<>();
 
-    synchronized void add(TableImage table) {
-        // A version of format 1 or 2 has a timeline of its own, which holds the rows of those that were ended at it.
+    public synchronized void add(TableImage table) {
+        add(table.name(), table.base());
+        table.tablets().forEach(tablet -> add(table.name(), tablet));
+    }
+
+    /** A tablet of a shard that has been mended. */
+    public synchronized void add(Tablet tablet) {
+        if (tablet.isHome()) {
+            add(tablet.ref().table(), tablet.home().base());
+        }
+        add(tablet.ref().table(), TabletImage.of(tablet));
+    }
+
+    /**
+     * A version of format 1 or 2 has a timeline of its own, which holds the rows of those that were ended at it. Its one position
+     * is the same whatever sequence it is given.
+     */
+    private void add(TableName table, BaseTable base) {
         Timeline.Span own = null;
-        for (Timeline.Span span : table.base().timeline().ended().reversed()) {
+        for (Timeline.Span span : base.numbered(1).ended().reversed()) {
             own = span.offset() > 0 ? span : own;
-            timelines.put(span.id(), new Kept(table.name(), span, (own == null ? span : own).last()));
+            timelines.put(span.id(), new Kept(table, span, (own == null ? span : own).last()));
         }
-        for (TabletImage tablet : table.tablets()) {
-            tablet.streams().forEach(stream -> add(table.name(), "stream", stream.name(), stream.cursor()));
-            tablet.transactions().forEach(saved -> add(table.name(), "transaction", saved.name(), saved.cursor()));
-        }
+    }
+
+    private void add(TableName table, TabletImage tablet) {
+        tablet.streams().forEach(stream -> add(table, "stream", stream.name(), stream.cursor()));
+        tablet.transactions().forEach(saved -> add(table, "transaction", saved.name(), saved.cursor()));
     }
 
     private void add(TableName table, String kind, String name, @Nullable String cursor) {
@@ -42,7 +59,7 @@ final class Cursors {
     }
 
     /** Once every table has been added. */
-    synchronized List<CursorAhead> ahead() {
+    public synchronized List<CursorAhead> ahead() {
         var ahead = new ArrayList<CursorAhead>();
         for (Saved saved : cursors) {
             Kept kept = timelines.get(saved.position.timeline());

@@ -1,0 +1,85 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.snapshot.SavedTransaction;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The transaction that commits the rows of a table which is restored alone. That table takes over another's offsets, which count
+ * the same rows again, and removed ones too. So the cursor says how many they counted.
+ */
+public final class RestoringTransaction {
+    private static final String PREFIX = "restore-";
+    private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-fA-F-]{36}");
+    private static final String AFTER_SOURCE = "; rows that writers had counted: ";
+    private static final Pattern COUNT = Pattern.compile(AFTER_SOURCE + "(-?\\d{1,18})$");
+
+    private RestoringTransaction() {}
+
+    public static String nameFor(TableDefinition source) {
+        return PREFIX + source.id();
+    }
+
+    static boolean isNamed(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    /** Refuses to delete the one record of rows that the table's offsets count, and that had been removed before the restore. */
+    public static void requireSpare(SavedTransaction transaction) {
+        if (!transaction.stopped() && rowsCountedAgain(transaction.state()) > transaction.rows()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "transaction \"" + transaction.name()
+                            + "\" must stay: without it, `tidewater verify` would miss rows"
+                            + " that were removed before the table was restored");
+        }
+    }
+
+    public static String cursorOf(Provenance source, long rowsCounted) {
+        return describe(source) + AFTER_SOURCE + rowsCounted;
+    }
+
+    /** What the new table's rules hold until the restore has finished. */
+    public static String markOf(TableDefinition table, Provenance source) {
+        return table.id() + " of " + describe(source);
+    }
+
+    public static boolean isFrom(String mark, Provenance backup) {
+        return mark.endsWith(describe(backup));
+    }
+
+    /** Never for a cluster, whose state has no name. */
+    public static boolean isFrom(TransactionState run, Provenance source) {
+        return source.asOfMillis() != null
+                && run.cursor() != null
+                && COUNT.matcher(run.cursor()).replaceFirst("").equals(describe(source));
+    }
+
+    /** Below level 4 only the transaction shows it. */
+    public static boolean isUnfinished(TableDefinition table, List<SavedTransaction> transactions) {
+        return table.rules().restoring() != null
+                || transactions.stream().anyMatch(each -> each.commits() == 0 && isNamed(each.name()));
+    }
+
+    private static String describe(Provenance source) {
+        Long asOf = source.asOfMillis();
+        return asOf == null ? "a cluster" : "the backup of " + Instant.ofEpochMilli(asOf);
+    }
+
+    /** What to take off the sum of a table's offsets and committed rows on account of this transaction, of any kind. */
+    public static long rowsCountedAgain(TransactionState transaction) {
+        if (!isNamed(transaction.name())) {
+            return 0;
+        }
+        Matcher count = COUNT.matcher(Objects.requireNonNullElse(transaction.cursor(), ""));
+        return count.find() ? Long.parseLong(count.group(1)) : transaction.rows();
+    }
+}
