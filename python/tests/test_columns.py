@@ -89,3 +89,31 @@ def test_so_do_requests_and_commands(tw: Client, table: str, cluster: Cluster) -
 
     assert stored(tw, table) == [{"id": 1, "hook": True, "piped": None}, {"id": 2, "hook": None, "piped": 7}]
     assert any("a local caller asks for" in log.read_text() for log in cluster.directory.glob("*.log"))
+
+
+@pytest.mark.parametrize("atomic", [False, True])
+@pytest.mark.parametrize("shaped", [list, iter, lambda rows: pandas.DataFrame(rows, dtype=object)])
+def test_the_last_row_of_an_append_has_a_say_in_a_type(tw: Client, table: str, shaped: Any, atomic: bool) -> None:
+    rows = [{"id": n, "key": 0.25, "price": 3, "s": {"a": 0.5, "b": 1}} for n in range(26_000)]
+    rows.append({"id": len(rows), "key": 2**60 + 1, "price": 3.5, "s": {"a": 0.5, "b": 1.5}})
+    writer: Any = tw.transaction(table, "job") if atomic else tw.stream(table, "job")
+    with writer:
+        writer.append(shaped(rows))
+        if atomic:
+            writer.commit()
+
+    assert stored(tw, table) == rows
+
+
+def test_rows_that_are_read_ahead_keep_their_values(tw: Client, table: str) -> None:
+    def refilled() -> Any:
+        row: dict[str, Any] = {}
+        for n in range(300):
+            row.update(id=n, parts=iter([n, n]))
+            yield row
+
+    with tw.transaction(table, "job") as out:
+        out.append(refilled())
+        out.commit()
+
+    assert stored(tw, table) == [{"id": n, "s": None, "parts": [n, n]} for n in range(300)]

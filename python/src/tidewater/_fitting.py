@@ -11,8 +11,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
-from functools import cached_property
-from itertools import islice
+from functools import cache, cached_property
+from itertools import chain
 from math import inf, isnan
 from typing import Any, Protocol, TypeAlias
 
@@ -23,6 +23,7 @@ from . import _frames, _objects, _schema, _tagged
 from ._batches import PART_BYTES, check_size, divide, stream_of
 from ._errors import ErrorCode, TidewaterError
 from ._iterables import Cells
+from ._lookahead import Lookahead, sample_of
 from ._native import Encoder
 from ._protocol import Message
 
@@ -55,6 +56,9 @@ Convert: TypeAlias = Callable[[Message], Callable[[], Message]]
 
 # Some rows of the input, as Arrow or tagged, and the number that each has there.
 _Piece: TypeAlias = tuple[pa.Table | list[Any], Sequence[int]]
+
+# Gives tagged rows of the same append that come after a piece.
+_Following: TypeAlias = Callable[[], Iterable[Any]]
 
 
 def schema_of(like: Any) -> pa.Schema:
@@ -156,8 +160,11 @@ class Fitter:
             self._narrower[named] = fitter
         return fitter
 
-    def fit(self, rows: Any) -> pa.Table:
-        """The rows that fit, in order. They are in this schema or a later one, or in that with doubles for floats."""
+    def fit(self, rows: Any, rest: Lookahead | None = None) -> pa.Table:
+        """The rows that fit, in order. They are in this schema or a later one, or in that with doubles for floats.
+
+        If `rows` is an iterable of only the first rows of an append, the `rest` have a say in new columns' types.
+        """
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
         if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
@@ -185,7 +192,7 @@ class Fitter:
             parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
         else:
             taken: list[tuple[Any, Any]] = []
-            parts = self._from_dicts(self._copies(rows, taken), rejected, most_bytes=_MOST_BYTES_FROM_AN_ITERABLE)
+            parts = self._from_dicts(self._copies(rows, taken), rejected, _MOST_BYTES_FROM_AN_ITERABLE, rest)
             row_at = lambda at: _objects.own_unless_changed(*taken[at], self._cells)  # noqa: E731
         if self._on_rejected is not None:
             for number in sorted(rejected):
@@ -229,15 +236,23 @@ class Fitter:
                 taken.append((row, copy))
             yield copy
 
-    def _from_dicts(self, rows: Iterable[Any], rejected: dict[int, str], most_bytes: float = inf) -> list[pa.Table]:
+    def _from_dicts(
+        self, rows: Iterable[Any], rejected: dict[int, str], most_bytes: float = inf, rest: Lookahead | None = None
+    ) -> list[pa.Table]:
         packed: list[tuple[pa.Table, int, list[int]]] = []
+        left = Lookahead(rows)
+        under_way: deque[list[Any]] = deque(maxlen=_CONVERSIONS_AT_ONCE)
+
+        def following() -> Iterable[Any]:
+            return chain(*under_way, left.tagged(self._cells), () if rest is None else rest.tagged(self._cells))
 
         def inexact() -> Iterator[_Piece]:
-            left, start, size = iter(rows), 0, 0
-            while some := list(islice(left, _DICTS_AT_A_TIME)):
+            start, size = 0, 0
+            while some := left.take(_DICTS_AT_A_TIME):
                 table, others = _objects.pack(some, list(self._packers.values()), self.schema)
                 if others:
-                    yield [_tagged.tag(some[at], self._cells) for at in others], [start + at for at in others]
+                    under_way.append([_tagged.tag(some[at], self._cells) for at in others])
+                    yield under_way[-1], [start + at for at in others]
                 elif table.schema != self.schema:
                     others = list(range(len(some)))
                     yield table, range(start, start + len(some))
@@ -246,7 +261,7 @@ class Fitter:
                 if size > most_bytes:
                     raise _endless(f"{_MOST_BYTES_FROM_AN_ITERABLE >> 30} GiB")
 
-        converted = iter(self._converted(inexact(), rejected))
+        converted = iter(self._converted(inexact(), rejected, following))
         return [
             self._merged(table, next(converted), others, [at for at in others if start + at not in rejected])
             if others
@@ -370,23 +385,36 @@ class Fitter:
         later = self._writer.bring(columns)
         return later if later.later_id != self.later_id else Fitter(self.schema, self._convert, self._on_rejected)
 
-    def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
+    def _judged_by(self, tagged_rows: Iterable[Any], first: Message) -> Message:
+        """The new columns of all these rows, of which a node has seen only the `first` few."""
+        assert self._writer is not None
+        if not (self._writer.gains or self._writer.gains_now()):
+            return first
+        named = {field["name"].lower() for field in first["fields"]}
+        sample = sample_of(tagged_rows, cache(lambda name: name.strip().lower() in named or not self._has(name)))
+        call = {"tagged": True, "set_aside": False, "rows": sample, "find_columns": True}
+        columns: Message = self._convert(self._conversion | call)().get("new_columns", first)
+        return columns
+
+    def _converted(
+        self, pieces: Iterator[_Piece], rejected: dict[int, str], following: _Following = tuple
+    ) -> list[pa.Table]:
         """A table for each piece. The next pieces are prepared while a node works."""
         under_way: deque[Callable[[], pa.Table]] = deque()
         tables = []
         for piece in pieces:
-            under_way.append(self._start(piece, rejected))
+            under_way.append(self._start(piece, rejected, following))
             if len(under_way) == _CONVERSIONS_AT_ONCE:
                 tables.append(under_way.popleft()())
         return tables + [finish() for finish in under_way]
 
-    def _start(self, piece: _Piece, rejected: dict[int, str]) -> Callable[[], pa.Table]:
+    def _start(self, piece: _Piece, rejected: dict[int, str], following: _Following) -> Callable[[], pa.Table]:
         rows, numbers = piece
 
         def in_halves() -> pa.Table:
             half = len(numbers) // 2
             halves = iter([(rows[:half], numbers[:half]), (rows[half:], numbers[half:])])
-            return self._united(self._converted(halves, rejected))
+            return self._united(self._converted(halves, rejected, following))
 
         tagged = isinstance(rows, list)
         encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
@@ -404,7 +432,10 @@ class Fitter:
                     return in_halves()
                 raise
             if "new_columns" in reply:
-                return self._for_columns(reply["new_columns"])._start(piece, rejected)()
+                later, columns = self.latest, reply["new_columns"]
+                if later.later_id == self.later_id:
+                    later = self._for_columns(self._judged_by(chain(rows, following()), columns) if tagged else columns)
+                return later._start(piece, rejected, following)()
             for bad in reply["rejected"]:
                 if self._on_rejected is None:
                     raise _refusal(numbers[bad["row"]], bad["message"])

@@ -15,6 +15,7 @@ from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, OnRejected
 from ._gaining import WriterColumns
 from ._iterables import named_values
+from ._lookahead import Lookahead
 from ._protocol import Message
 from ._session import Session
 from ._tables import Table
@@ -141,18 +142,18 @@ class PartWriter:
         are_dicts = isinstance(rows, list | tuple) and not any(map(_is_frame, rows))
         if isinstance(rows, Iterable) and not isinstance(rows, Mapping | str | bytes) and not are_dicts:
             for _, alike in groupby(rows, _is_frame):
-                yield from self._fit_each(alike)
+                yield from self._fit_each(Lookahead(alike, 2 * BATCH_BYTES))
         else:
             yield self._fitter.fit(rows)
 
-    def _fit_each(self, items: Iterator[Any]) -> Iterator[pa.Table]:
+    def _fit_each(self, items: Lookahead) -> Iterator[pa.Table]:
         count, before = _FIRST_DICTS, 0
         for first in items:
             if _is_frame(first):
                 yield from self._fit(first)
                 continue
             try:
-                fitted = self._fitter.fit(chain([first], islice(items, count - 1)))
+                fitted = self._fitter.fit(chain([first], islice(items, count - 1)), items)
             except TidewaterError as refusal:
                 if before and refusal.code is ErrorCode.BAD_ROWS:
                     raise TidewaterError(refusal.code, f"after the first {before:,} rows, {refusal.message}") from None

@@ -4,6 +4,7 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.client.stream.NamedRows;
+import io.tidewater.client.stream.RowSource;
 import io.tidewater.client.transaction.PartWriter;
 import java.util.Map;
 import java.util.Optional;
@@ -34,12 +35,13 @@ record RowFeed(
 
     /** Holds one batch of the rows at a time, so there may be any number of them. */
     void append(Iterable<? extends Map<String, ?>> rows) {
-        var named = new NamedRows(rows, schema.get(), columns -> waiter.await(bring.apply(columns)));
+        var source = new RowSource(rows);
+        var named = new NamedRows(source.upcoming(), schema.get(), columns -> waiter.await(bring.apply(columns)));
         long index = 0;
         boolean inPart = false;
         try {
-            for (Map<String, ?> row : rows) {
-                Optional<BadRowException> bad = named.add(row);
+            while (source.hasNext()) {
+                Optional<BadRowException> bad = named.add(source.next());
                 if (bad.isPresent()) {
                     throw bad.get().atRow(index);
                 }

@@ -1,5 +1,6 @@
 package io.tidewater.formats;
 
+import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
@@ -14,6 +15,7 @@ import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.json.JsonInference;
 import io.tidewater.formats.json.JsonLinesReader;
 import io.tidewater.formats.json.JsonLinesWriter;
+import io.tidewater.formats.json.JsonNewColumns;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -71,6 +73,17 @@ public enum FileFormat {
                 UnnamedIndex.without(
                         new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex().schema(), notes);
         };
+    }
+
+    /** Reads the input to its end if it has anything that the table lacks, and shows that. */
+    public void show(InputStream in, Schema table, CsvOptions csv, Consumer<String> notes, NewColumns columns)
+            throws IOException {
+        InputStream plain = Gunzip.ifGzipped(in);
+        switch (this) {
+            case CSV -> CsvInference.show(plain, csv, notes, columns);
+            case JSONL -> JsonNewColumns.find(plain, table, Integer.MAX_VALUE, columns);
+            case ARROW -> new ArrowReader(plain).withPandasIndex().show(table, notes, columns);
+        }
     }
 
     public BatchWriter writer(OutputStream out, Schema schema) throws IOException {

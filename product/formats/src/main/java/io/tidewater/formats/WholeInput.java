@@ -6,7 +6,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.batch.Reading;
@@ -64,9 +63,8 @@ public final class WholeInput {
                 return RowFormats.newColumns(
                         format == FileFormat.JSONL ? RowFormat.JSONL : RowFormat.ARROW, plain(), schema);
             }
-            var columns = new NewColumns(schema);
-            columns.declare(new Type.Struct(format.inferSchema(new ByteArrayInputStream(plain()), csv, _ -> {})
-                    .fields()));
+            var columns = NewColumns.ofFiles(schema);
+            format.show(new ByteArrayInputStream(plain()), schema, csv, _ -> {}, columns);
             return columns.result();
         } catch (IOException | TidewaterException malformed) {
             return Optional.empty();

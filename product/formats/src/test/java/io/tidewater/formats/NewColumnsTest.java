@@ -3,12 +3,20 @@ package io.tidewater.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.wire.RowFormat;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +32,11 @@ class NewColumnsTest {
             {"x": 9007199254740993} {"x": 2.5}                 | x decimal(38,9)
             {"x": 89014103211118510720}                        | x decimal(38,0)
             {"x": 1} {"x": "one"} {"x": true}                  | x string
+            {"x": 1.000000000000000001} {"x": 2}               | x decimal(38,18)
+            {"x": 9007199254740993} {"x": 0.1234567890123}     | x decimal(38,13)
+            {"x": 0.30000000000000004} {"x": 1e300}            | x double
+            {"x": 1} {"x": true}                               | x string
+            {"x": {"a": 1}} {"x": "one"} {"x": [1]}            | x string
             {"x": "2030-01-01"}                                | x string
             {"x": []} {"x": [null, 1]}                         | x list<long>
             {"x": [], "y": {}, "z": {"n": null}}               | x list<string>, y map<string, string>, z struct<n string>
@@ -44,5 +57,45 @@ class NewColumnsTest {
     void whatNoColumnCouldHoldBringsNone(String json) {
         assertThat(RowFormats.newColumns(RowFormat.JSONL, json.getBytes(UTF_8), TABLE))
                 .isEmpty();
+    }
+
+    @Test
+    void noOrderOfThreeValuesGivesAnotherType() {
+        List<Object> values = List.of(
+                true,
+                1,
+                9_007_199_254_740_993L,
+                0.5,
+                Double.NaN,
+                new BigDecimal("1.25"),
+                BigInteger.TEN.pow(30),
+                "text",
+                LocalDate.EPOCH,
+                LocalDate.EPOCH.atTime(1, 0),
+                Instant.EPOCH,
+                new UUID(1, 2),
+                new byte[16],
+                List.of(),
+                List.of(1),
+                List.of(0.5),
+                Map.of(),
+                Map.of("a", 1),
+                Map.of("a", "text"),
+                Map.of(1, 2));
+        for (Object a : values) {
+            for (Object b : values) {
+                for (Object c : values) {
+                    assertThat(List.of(typeOf(b, a, c), typeOf(a, c, b)))
+                            .as("%s, %s and %s", a, b, c)
+                            .containsOnly(typeOf(a, b, c));
+                }
+            }
+        }
+    }
+
+    private static String typeOf(Object... values) {
+        var found = new NewColumns(TABLE);
+        List.of(values).forEach(value -> found.see(Map.of("x", value)));
+        return found.result().orElseThrow().toString();
     }
 }

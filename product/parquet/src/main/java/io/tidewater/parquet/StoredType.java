@@ -69,6 +69,15 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
             throw new IOException("column " + element.name + " is a duration, which tables cannot hold;"
                     + " save it as a string or a number");
         }
+        if (logical.isSetGEOMETRY()
+                || logical.isSetGEOGRAPHY()
+                || logical.isSetVARIANT()
+                || logical.isSetBSON()
+                || legacy == ConvertedType.BSON) {
+            throw new IOException("column " + element.name + " has the type "
+                    + (logical.isSet() ? logical.getSetField().getFieldName() : legacy)
+                    + ", which tables cannot hold; save it as plain bytes or a string");
+        }
         if (element.logicalType != null && !isKnown(logical)) {
             throw new IOException("column " + element.name + " has a type that is newer than this reader;"
                     + " save it as a string or a number");

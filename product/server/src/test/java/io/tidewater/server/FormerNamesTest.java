@@ -12,8 +12,10 @@ import io.tidewater.client.StagedPart;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Transaction;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,5 +129,24 @@ class FormerNamesTest {
         assertThat(client.scan(table).readAll().rows())
                 .extracting(row -> row.get("price"))
                 .containsExactly(FINE, FINE, FINE, FINE);
+    }
+
+    @Test
+    void laterRowsOfAnIteratorHaveASayInAType() {
+        String table = create("ahead");
+        var refilled = new HashMap<String, Object>();
+        Iterable<Map<String, ?>> rows = () -> Stream.of(1, 2, 2.5)
+                .<Map<String, ?>>map(amount -> {
+                    refilled.put("amount", amount);
+                    return refilled;
+                })
+                .iterator();
+        try (Transaction out = client.transaction(table, "job")) {
+            out.append(rows);
+            out.commit(null);
+        }
+        assertThat(client.scan(table).readAll().rows())
+                .extracting(row -> row.get("amount"))
+                .containsExactly(1.0, 2.0, 2.5);
     }
 }

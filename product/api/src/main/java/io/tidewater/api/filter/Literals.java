@@ -91,7 +91,7 @@ final class Literals {
         if (text == null) {
             throw lexer.expected("a value of type " + type + " (text, dates and times go in 'single quotes')");
         }
-        Object value = ValueText.parse(type, text);
+        Object value = ValueText.parseLiteral(type, text);
         return value instanceof Double near && Double.isFinite(near)
                 ? toFloating(new BigDecimal(text), near, operator)
                 : value;

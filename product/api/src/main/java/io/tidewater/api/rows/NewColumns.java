@@ -5,27 +5,25 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.api.schema.Type.Kind;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the columns and nested fields that rows bring and a schema lacks, and a type for each. An instance stands for
- * one place in the rows. Values that no one type holds are left for the value rules to refuse. Not thread-safe.
+ * one place in the rows, where a {@link TypeGuess} judges the values. Those that no one type holds are left for the value
+ * rules to refuse. The order in which it is shown things decides only the columns' order. Not thread-safe.
  */
 public final class NewColumns {
     /** The first amounts that a writer sends may happen to be round, and a scale cannot be raised later. */
     private static final int LEAST_SCALE = 9;
-
-    private static final long MOST_EXACT_IN_DOUBLE = 1L << 53;
 
     private final @Nullable NewColumns root;
     private final int depth;
@@ -33,13 +31,18 @@ public final class NewColumns {
     private final Map<String, NewColumns> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, NewColumns> members = new LinkedHashMap<>();
 
-    /** A primitive type, or for a nested one only its kind. */
+    private final TypeGuess values = new TypeGuess();
+
+    /** The known type, or else one whose kind is that of the nested values here. */
     private @Nullable Type seen;
+
+    /** What was said by inputs that have this place, but no value in it. It counts only if none has a value. */
+    private @Nullable NewColumns blank;
 
     private @Nullable NewColumns key;
     private @Nullable NewColumns item;
-    private boolean tooLongForDouble;
-    private boolean fractional;
+    private boolean mixed;
+    private int leastScale = LEAST_SCALE;
     private int found;
 
     public NewColumns(Schema schema) {
@@ -58,6 +61,13 @@ public final class NewColumns {
         }
     }
 
+    /** For whole files, whose decimals get the scale that they have there. */
+    public static NewColumns ofFiles(Schema schema) {
+        var columns = new NewColumns(schema);
+        columns.leastScale = 0;
+        return columns;
+    }
+
     /** The new columns, and the nested ones that lead to new fields. */
     public Optional<Schema> result() {
         try {
@@ -71,6 +81,9 @@ public final class NewColumns {
     public void see(@Nullable Object value) {
         if (value instanceof Map<?, ?> map) {
             boolean named = known != null || map.keySet().stream().allMatch(CharSequence.class::isInstance);
+            if (map.isEmpty() && seen instanceof Type.MapOf) {
+                return;
+            }
             if (named ? seeObject() : becomes(Type.map(Type.STRING, Type.STRING))) {
                 map.forEach((name, inner) -> {
                     if (!named) {
@@ -82,16 +95,73 @@ public final class NewColumns {
         } else if (value instanceof Collection<?> list) {
             seeList().ifPresent(place -> list.forEach(place::see));
         } else if (value != null && known == null) {
-            tooLongForDouble |=
-                    value instanceof Long number && (number > MOST_EXACT_IN_DOUBLE || number < -MOST_EXACT_IN_DOUBLE);
-            Optional.ofNullable(typeOf(value)).ifPresent(this::seePrimitive);
+            values.seeObject(value);
+        }
+    }
+
+    /** Takes a number as JSON spells it. */
+    public void seeNumber(String text) {
+        if (known == null) {
+            values.seeNumber(text);
+        }
+    }
+
+    /** Takes a column of text, which must be gained even if it is empty. */
+    public void seeCells(TypeGuess cells) {
+        values.join(cells);
+        seeBlank(Type.STRING);
+    }
+
+    /** Takes rows that state their own types. */
+    public void seeBatch(RowBatch rows) {
+        seeColumns(rows.schema().fields(), rows.columns());
+    }
+
+    private void seeColumns(List<Field> fields, List<Column> columns) {
+        for (int i = 0; i < fields.size(); i++) {
+            Type type = fields.get(i).type();
+            Column column = columns.get(i);
+            member(fields.get(i).name()).ifPresent(place -> place.seeColumn(type, column));
+        }
+    }
+
+    private void seeColumn(Type type, Column column) {
+        if (known != null && !known.isNested()) {
+            return;
+        }
+        int[] present = IntStream.range(0, column.size())
+                .filter(at -> !column.isNull(at))
+                .toArray();
+        if (present.length == 0 && known == null) {
+            seeBlank(type);
+        } else if (!type.isNested()) {
+            values.declare(type);
+            for (int i = 0; i < present.length && ValueRules.isNumber(type.kind()); i++) {
+                values.measure((Number) Values.getPresent(type, column, present[i]));
+            }
+        } else if (column instanceof Column.Structs structs && becomes(type)) {
+            seeColumns(type.children(), structs.children());
+        } else if (column instanceof Column.Repeated repeated && becomes(type)) {
+            List<Column> children = repeated.children();
+            if (type instanceof Type.MapOf map) {
+                key().ifPresent(keys -> keys.seeColumn(map.key().type(), children.get(0)));
+            }
+            item().ifPresent(place -> place.seeColumn(itemOf(type), children.get(children.size() - 1)));
+        }
+    }
+
+    /** Readers give a column of no type as text, so that says nothing even among the blank. */
+    private void seeBlank(Type type) {
+        blank = blank == null ? new NewColumns(null, depth, null) : blank;
+        if (!type.equals(Type.STRING)) {
+            blank.declare(type);
         }
     }
 
     /** Takes an input that states its own types. */
     public void declare(Type type) {
         if (!type.isNested()) {
-            seePrimitive(type);
+            values.declare(type);
         } else if (becomes(type)) {
             if (type instanceof Type.Struct struct) {
                 struct.fields().forEach(field -> member(field.name()).ifPresent(place -> place.declare(field.type())));
@@ -106,7 +176,7 @@ public final class NewColumns {
 
     /** Notes an object here, and says whether its {@link #member}s matter. */
     public boolean seeObject() {
-        return seen instanceof Type.MapOf || becomes(Type.struct());
+        return known instanceof Type.MapOf || becomes(Type.struct());
     }
 
     /** Notes a list here, and gives the place of its elements if they matter. */
@@ -142,38 +212,24 @@ public final class NewColumns {
         return Optional.ofNullable(item);
     }
 
+    private NewColumns top() {
+        return root == null ? this : root;
+    }
+
     private NewColumns child(@Nullable Type type) {
-        return new NewColumns(root == null ? this : root, depth + 1, type);
+        return new NewColumns(top(), depth + 1, type);
     }
 
     /** Room for more than a node will add, so that it is the node that refuses, and says why. */
     private boolean hasRoom() {
-        NewColumns top = root == null ? this : root;
-        return depth <= Limits.MAX_NESTING && top.found++ <= Limits.MAX_GAINED_COLUMNS;
+        return depth <= Limits.MAX_NESTING && top().found++ <= Limits.MAX_GAINED_COLUMNS;
     }
 
     private boolean becomes(Type nested) {
-        seen = seen == null ? nested : seen;
+        boolean onlyEmptyObjects = known == null && seen instanceof Type.Struct && members.isEmpty();
+        seen = seen == null || (onlyEmptyObjects && nested instanceof Type.MapOf) ? nested : seen;
+        mixed |= seen.kind() != nested.kind();
         return seen.kind() == nested.kind();
-    }
-
-    private void seePrimitive(Type type) {
-        fractional |= type.kind() == Kind.DOUBLE || type.kind() == Kind.FLOAT;
-        if (seen == null) {
-            seen = type;
-        } else if (known == null && !seen.isNested() && !seen.equals(type)) {
-            seen = holding(seen, type);
-        }
-    }
-
-    private static Type holding(Type first, Type second) {
-        if (ValueRules.isNumber(first.kind()) && ValueRules.isNumber(second.kind())) {
-            int scale = Math.max(scaleOf(first), scaleOf(second));
-            return scale < 0 ? Type.LONG : Type.decimal(Type.Decimal.MAX_PRECISION, scale);
-        }
-        boolean later = second.kind() == Kind.STRING
-                || (first.kind() == Kind.DATE && ValueRules.takes(second.kind(), Kind.DATE));
-        return later ? second : first;
     }
 
     /** A list's element, or a map's value. */
@@ -181,32 +237,26 @@ public final class NewColumns {
         return collection.children().get(collection.children().size() - 1).type();
     }
 
-    private static int scaleOf(Type number) {
-        return number instanceof Type.Decimal decimal ? decimal.scale() : -1;
-    }
-
     /** Null while nothing here needs a column: a null tells no type, and is lost by having none. */
     private @Nullable Type type() {
-        if (seen == null || (known != null && !known.isNested())) {
-            return null;
+        if (seen == null && !values.isEmpty()) {
+            return values.type(top().leastScale);
+        }
+        if (seen == null) {
+            return blank == null ? null : Objects.requireNonNullElse(blank.type(), Type.STRING);
+        }
+        if (known == null && (mixed || values.hasValues())) {
+            return Type.STRING;
         }
         return switch (seen.kind()) {
             case STRUCT -> structType();
             case LIST -> itemType().map(Type::list).orElse(null);
             case MAP -> {
                 Type keys = Objects.requireNonNullElse(key == null ? null : key.type(), Type.STRING);
-                yield itemType().map(values -> Type.map(keys, values)).orElse(null);
+                yield itemType().map(items -> Type.map(keys, items)).orElse(null);
             }
-            default -> withFractions(seen);
+            default -> null;
         };
-    }
-
-    /** A double would round a long id or a decimal without a word, so beside those it is the fractions that must fit. */
-    private Type withFractions(Type type) {
-        if (!fractional || type.kind() != Kind.LONG) {
-            return type;
-        }
-        return tooLongForDouble ? Type.decimal(Type.Decimal.MAX_PRECISION, LEAST_SCALE) : Type.DOUBLE;
     }
 
     private Optional<Type> itemType() {
@@ -224,17 +274,5 @@ public final class NewColumns {
             return fields.isEmpty() ? Type.map(Type.STRING, Type.STRING) : new Type.Struct(fields);
         }
         return fields.isEmpty() ? null : new Type.Struct(fields);
-    }
-
-    private static @Nullable Type typeOf(Object value) {
-        if (value instanceof BigDecimal decimal) {
-            return Type.decimal(
-                    Type.Decimal.MAX_PRECISION,
-                    Math.min(Type.Decimal.MAX_PRECISION, Math.max(LEAST_SCALE, decimal.scale())));
-        } else if (value instanceof BigInteger big && big.bitLength() >= Long.SIZE) {
-            return Type.decimal(Type.Decimal.MAX_PRECISION, 0);
-        }
-        Kind kind = ValueRules.kindOf(Times.withoutZone(value), Kind.MAP);
-        return kind == null ? null : new Type.Simple(kind == Kind.DECIMAL ? Kind.LONG : kind);
     }
 }

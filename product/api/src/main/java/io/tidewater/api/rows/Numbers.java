@@ -59,6 +59,39 @@ final class Numbers {
         return value;
     }
 
+    /**
+     * The same for a value that is to be stored. A long whole number is probably an id, which rounding would turn into
+     * another, and the column may have been made a double for values that came before it.
+     */
+    static double forDouble(Number number) {
+        double value = toDouble(number);
+        if (mayBeRoundedWhole(value) && !isFloating(number)) {
+            BigDecimal given = toDecimal(number);
+            if (given.scale() >= 0 && given.stripTrailingZeros().scale() <= 0 && !isPrintedDouble(given)) {
+                throw doesNotFit(number, Type.DOUBLE)
+                        .withHint("it would be rounded: use a long or decimal column, or round it first");
+            }
+        }
+        return value;
+    }
+
+    static boolean mayBeRoundedWhole(double value) {
+        return Math.abs(value) >= 0x1p53;
+    }
+
+    /** Whether it is a double's shortest digits, or that double rounded to as many digits as it has, as by {@code %.17g}. */
+    static boolean isPrintedDouble(BigDecimal number) {
+        double nearest = number.doubleValue();
+        if (!Double.isFinite(nearest)) {
+            return false;
+        }
+        if (toDecimal(nearest).compareTo(number) == 0) {
+            return true;
+        }
+        BigDecimal error = new BigDecimal(nearest).subtract(number).abs();
+        return error.add(error).compareTo(number.ulp()) <= 0;
+    }
+
     static void appendDecimal(ColumnBuilder column, Number number) {
         Type.Decimal type = (Type.Decimal) column.field().type();
         BigInteger unscaled = unscaled(number, type);
@@ -109,7 +142,7 @@ final class Numbers {
         return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
     }
 
-    private static boolean isFloating(Number number) {
+    static boolean isFloating(Number number) {
         return number instanceof Double || number instanceof Float;
     }
 

@@ -117,7 +117,7 @@ public final class PlainText {
             return false;
         }
         double value = NumberInput.parseDouble(text, from, to - from, true);
-        if (kind == Type.Kind.DOUBLE && Double.isFinite(value)) {
+        if (kind == Type.Kind.DOUBLE && Double.isFinite(value) && !Numbers.mayBeRoundedWhole(value)) {
             out.appendDouble(value);
             return true;
         }

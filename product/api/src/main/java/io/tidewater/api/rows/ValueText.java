@@ -15,6 +15,7 @@ import java.time.format.ResolverStyle;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -55,13 +56,18 @@ public final class ValueText {
 
     /** An object that {@link ColumnBuilder#append} takes for this type, and checks for size. */
     public static Object parse(Type type, String text) {
+        return parse(type, text, Numbers::forDouble);
+    }
+
+    private static Object parse(Type type, String text, ToDoubleFunction<Number> toDouble) {
         try {
             return switch (type.kind()) {
                 case STRING -> text;
                 case BOOLEAN -> parseBoolean(text);
                 case INT, LONG -> isShortInteger(text) ? (Object) Long.valueOf(text) : parseNumber(text);
                 case DECIMAL -> parseNumber(text);
-                case FLOAT, DOUBLE -> parseFloating(type, text);
+                case FLOAT -> parseFloating(text, Numbers::forFloat);
+                case DOUBLE -> parseFloating(text, toDouble);
                 case DATE, TIMESTAMP, TIMESTAMPTZ -> parseTime(type, text);
                 case BINARY -> Base64.getDecoder().decode(text);
                 case UUID -> UUID.fromString(match(UUID_TEXT, text).replaceFirst("$1-$3-$4-$5-$6"));
@@ -70,6 +76,11 @@ public final class ValueText {
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new BadRowException(Lexer.show(text) + " is not a valid " + type + hint(type, text));
         }
+    }
+
+    /** The same for a value that is only compared with a column's, and so may be rounded whatever it is. */
+    public static Object parseLiteral(Type type, String text) {
+        return parse(type, text, Numbers::toDouble);
     }
 
     private static String hint(Type type, String text) {
@@ -113,7 +124,7 @@ public final class ValueText {
         return new BigDecimal(text);
     }
 
-    private static Number parseFloating(Type type, String text) {
+    private static Number parseFloating(String text, ToDoubleFunction<Number> fit) {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "nan" -> Double.NaN;
             case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
@@ -124,7 +135,7 @@ public final class ValueText {
                 if (number.signum() == 0 && text.startsWith("-")) {
                     yield -0.0;
                 }
-                yield type.kind() == Type.Kind.FLOAT ? Numbers.forFloat(number) : Numbers.toDouble(number);
+                yield fit.applyAsDouble(number);
             }
         };
     }

@@ -125,7 +125,7 @@ public final class Values {
             case INT -> column.appendInt(Numbers.toInt((Number) value));
             case LONG -> column.appendLong(Numbers.toLong((Number) value));
             case FLOAT -> column.appendRounded(Numbers.forFloat((Number) value));
-            case DOUBLE -> column.appendDouble(Numbers.toDouble((Number) value));
+            case DOUBLE -> column.appendDouble(Numbers.forDouble((Number) value));
             case DECIMAL -> Numbers.appendDecimal(column, (Number) value);
             case DATE -> column.appendInt(Times.days((LocalDate) value));
             case TIMESTAMP -> column.appendLong(Times.micros(((LocalDateTime) value).toInstant(ZoneOffset.UTC)));

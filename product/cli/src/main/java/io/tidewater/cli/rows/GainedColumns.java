@@ -19,7 +19,7 @@ final class GainedColumns {
         if (!table.rules().gainsColumns()) {
             return table;
         }
-        var found = new NewColumns(table.schema());
+        var found = NewColumns.ofFiles(table.schema());
         for (Input input : inputs) {
             input.show(table.schema(), found);
         }

@@ -5,7 +5,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.terminal.Terminal;
@@ -26,7 +25,6 @@ import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.file.JoinedFiles;
 import io.tidewater.formats.file.Spool;
-import io.tidewater.formats.json.JsonNewColumns;
 import io.tidewater.parquet.LocalParquetFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -133,12 +131,14 @@ public final class Input {
     void show(Schema table, NewColumns columns) throws IOException {
         pin();
         try {
-            if (streamed.equals(Optional.of(FileFormat.JSONL))) {
-                try (InputStream in = Gunzip.ifGzipped(open())) {
-                    JsonNewColumns.find(in, table, Integer.MAX_VALUE, columns);
+            if (streamed.isPresent()) {
+                try (InputStream in = open()) {
+                    streamed.get().show(in, table, csv.ofWholeInput(), notes, columns);
                 }
             } else if (!hasNothing) {
-                columns.declare(new Type.Struct(ownSchema().fields()));
+                try (LocalParquetFile parquet = openParquet()) {
+                    rowsOf(parquet).show(table, notes, columns);
+                }
             }
         } catch (TidewaterException malformed) {
             return;

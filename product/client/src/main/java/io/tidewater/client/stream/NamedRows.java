@@ -5,21 +5,23 @@ import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Builds the batches of one append whose rows are given by name. Only a row that does not fit starts a search for new columns. */
 public final class NamedRows {
-    private final Iterable<? extends Map<String, ?>> all;
+    private final Iterable<? extends Map<String, ?>> others;
     private final UnaryOperator<Schema> bring;
     private RowBatchBuilder builder;
     private boolean askedInVain;
 
-    /** {@code bring} is given the columns that the rows bring, and gives the schema to write in. */
-    public NamedRows(Iterable<? extends Map<String, ?>> all, Schema schema, UnaryOperator<Schema> bring) {
-        this.all = all;
+    /**
+     * {@code bring} is given the columns that the rows bring, and gives the schema to write in. {@code others} is read
+     * whenever a row has a new column, so that they too decide its type.
+     */
+    public NamedRows(Iterable<? extends Map<String, ?>> others, Schema schema, UnaryOperator<Schema> bring) {
+        this.others = others;
         this.bring = bring;
         this.builder = RowBatch.builder(schema);
     }
@@ -30,7 +32,11 @@ public final class NamedRows {
             builder.addRow(row);
             return Optional.empty();
         } catch (BadRowException bad) {
-            return !askedInVain && bad.isOfUnknownColumn() && movesOnFor(row) ? add(row) : Optional.of(bad);
+            if (askedInVain || !bad.isOfUnknownColumn()) {
+                return Optional.of(bad);
+            }
+            Map<String, ?> kept = RowSource.copyOf(row);
+            return movesOnFor(kept) ? add(kept) : Optional.of(bad);
         }
     }
 
@@ -38,16 +44,13 @@ public final class NamedRows {
         return builder;
     }
 
-    /** Only a collection can be read twice, so that all its values decide a type. */
     private boolean movesOnFor(Map<String, ?> row) {
         var found = new NewColumns(builder.schema());
         found.see(row);
         if (found.result().isEmpty()) {
             return false;
         }
-        if (all instanceof Collection) {
-            all.forEach(found::see);
-        }
+        others.forEach(found::see);
         Schema later = found.result().map(bring).orElse(builder.schema());
         askedInVain = later.equals(builder.schema());
         if (!askedInVain) {

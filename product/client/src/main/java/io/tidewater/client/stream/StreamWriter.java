@@ -182,12 +182,13 @@ public final class StreamWriter {
             Schema first,
             UnaryOperator<Schema> bring) {
         checkRoom();
-        var named = new NamedRows(rows, first, bring);
+        var source = new RowSource(rows);
+        var named = new NamedRows(source.upcoming(), first, bring);
         long index = 0;
-        for (Map<String, ?> row : rows) {
-            Optional<BadRowException> bad = named.add(row);
+        while (source.hasNext()) {
+            Optional<BadRowException> bad = named.add(source.next());
             if (bad.isPresent()) {
-                options.onRejected().reject(row, bad.get().atRow(index));
+                options.onRejected().reject(source.last(), bad.get().atRow(index));
             }
             index++;
         }

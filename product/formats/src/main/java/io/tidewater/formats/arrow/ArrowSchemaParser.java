@@ -28,7 +28,6 @@ import org.apache.arrow.flatbuf.Timestamp;
 
 /** Reads a schema message. Flatbuffers may share and loop, so the walk itself is counted against the limits. */
 final class ArrowSchemaParser {
-    static final String UUID_EXTENSION = "arrow.uuid";
 
     private static final ByteBuffer EXTENSION_KEY = UTF_8.encode(Extensions.KEY);
     private static final int LONGEST_EXTENSION_NAME = 64;
@@ -65,7 +64,7 @@ final class ArrowSchemaParser {
         }
         String name = nameBytes == null ? "" : source.name();
         try {
-            Extensions.misleading(extensionOf(source)).ifPresent(_ -> {
+            Extensions.misleading(extensionOf(source), source).ifPresent(_ -> {
                 throw unsupported(extensionOf(source));
             });
             List<ArrowField> children = new ArrayList<>();
@@ -119,7 +118,7 @@ final class ArrowSchemaParser {
             case "BinaryView" -> leaf(name, Type.BINARY, Storage.VIEW, 16);
             case "FixedSizeBinary" -> {
                 int width = ((FixedSizeBinary) source.type(new FixedSizeBinary())).byteWidth();
-                boolean uuid = width == Layout.WIDE_BYTES && UUID_EXTENSION.equals(extensionOf(source));
+                boolean uuid = width == Layout.WIDE_BYTES && Extensions.UUID.equals(extensionOf(source));
                 yield leaf(name, uuid ? Type.UUID : Type.BINARY, Storage.FIXED_BYTES, width);
             }
             default -> throw unsupported(typeName(source));
@@ -174,14 +173,13 @@ final class ArrowSchemaParser {
         return leaf(name, Type.decimal(precision, source.scale()), Storage.DECIMAL, bytesOf(source.bitWidth(), 32));
     }
 
-    /** Empty if it has none, or one with a name too long to be known. */
+    /** Empty if it has none. A name that is too long to be known is cut short. */
     private static String extensionOf(org.apache.arrow.flatbuf.Field source) {
         for (int i = 0; i < Math.min(source.customMetadataLength(), ArrowMessages.METADATA_ENTRIES_READ); i++) {
             ByteBuffer name = source.customMetadata(i).valueAsByteBuffer();
-            if (EXTENSION_KEY.equals(source.customMetadata(i).keyAsByteBuffer())
-                    && name != null
-                    && name.remaining() <= LONGEST_EXTENSION_NAME) {
-                return UTF_8.decode(name).toString();
+            if (EXTENSION_KEY.equals(source.customMetadata(i).keyAsByteBuffer()) && name != null) {
+                return UTF_8.decode(name.slice(name.position(), Math.min(name.remaining(), LONGEST_EXTENSION_NAME)))
+                        .toString();
             }
         }
         return "";

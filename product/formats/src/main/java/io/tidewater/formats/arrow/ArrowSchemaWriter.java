@@ -4,6 +4,7 @@ import com.google.flatbuffers.FlatBufferBuilder;
 import io.tidewater.api.rows.Layout;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
+import io.tidewater.formats.batch.Extensions;
 import java.util.List;
 import org.apache.arrow.flatbuf.Date;
 import org.apache.arrow.flatbuf.DateUnit;
@@ -51,9 +52,7 @@ final class ArrowSchemaWriter {
     }
 
     private int uuidExtension() {
-        int[] entries = {
-            keyValue("ARROW:extension:name", ArrowSchemaParser.UUID_EXTENSION), keyValue("ARROW:extension:metadata", "")
-        };
+        int[] entries = {keyValue("ARROW:extension:name", Extensions.UUID), keyValue("ARROW:extension:metadata", "")};
         return org.apache.arrow.flatbuf.Field.createCustomMetadataVector(out, entries);
     }
 

@@ -2,14 +2,21 @@ package io.tidewater.formats.batch;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Arrow's extension types give a meaning to a plain column, in Arrow files and in Parquet's footers. Most are read as that
- * column, as Arrow asks. These are not, since its values alone would mean something else.
+ * column, as Arrow asks. These are not, since its values alone would mean something else. Nor are bytes, which mean nothing alone.
  */
 public final class Extensions {
     public static final String KEY = "ARROW:extension:name";
+
+    public static final String UUID = "arrow.uuid";
+
+    private static final Set<Byte> BYTES = Set.of(Type.Binary, Type.LargeBinary, Type.BinaryView, Type.FixedSizeBinary);
 
     private static final Map<String, String> MISLEADING = Map.of(
             "pandas.period", "a pandas period",
@@ -21,8 +28,12 @@ public final class Extensions {
 
     private Extensions() {}
 
-    /** What a column of this extension holds, if no table can. */
-    public static Optional<String> misleading(@Nullable String name) {
-        return name == null ? Optional.empty() : Optional.ofNullable(MISLEADING.get(name));
+    /** What a field of this extension holds, if no table can. */
+    public static Optional<String> misleading(@Nullable String name, Field field) {
+        if (name == null || name.isEmpty() || name.equals(UUID)) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(MISLEADING.get(name))
+                .or(() -> BYTES.contains(field.typeType()) ? Optional.of("of the type " + name) : Optional.empty());
     }
 }

@@ -46,7 +46,7 @@ public final class UnnamedIndex {
     }
 
     /** The batch itself if it has no such index, or if the table has a column for it. */
-    static RowBatch without(RowBatch batch, Schema target) {
+    public static RowBatch without(RowBatch batch, Schema target) {
         List<Field> fields = batch.schema().fields();
         if (fields.stream().noneMatch(UnnamedIndex::isIndex)) {
             return batch;

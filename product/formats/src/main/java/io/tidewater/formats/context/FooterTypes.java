@@ -63,9 +63,10 @@ public final class FooterTypes {
             }
             for (int i = 0; i < field.customMetadataLength(); i++) {
                 if (Extensions.KEY.equals(field.customMetadata(i).key())) {
-                    Extensions.misleading(field.customMetadata(i).value()).ifPresent(what -> {
-                        throw refuse(what);
-                    });
+                    Extensions.misleading(field.customMetadata(i).value(), field)
+                            .ifPresent(what -> {
+                                throw refuse(what);
+                            });
                 }
             }
 

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Column;
+import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.batch.UnnamedIndex;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,17 @@ public final class PandasIndex implements BatchReader {
 
     public Schema schema() {
         return schema;
+    }
+
+    /** Shows the rows, if they have anything that the table lacks. Another file may declare another type for it. */
+    public void show(Schema table, Consumer<String> notes, NewColumns columns) throws IOException {
+        Schema own = UnnamedIndex.without(schema, notes);
+        var alone = new NewColumns(table);
+        alone.declare(new Type.Struct(own.fields()));
+        RowBatch batch = alone.result().isEmpty() ? null : RowBatch.empty(schema);
+        for (; batch != null; batch = next()) {
+            columns.seeBatch(UnnamedIndex.without(batch, own));
+        }
     }
 
     /**

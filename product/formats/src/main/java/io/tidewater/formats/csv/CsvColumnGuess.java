@@ -1,8 +1,7 @@
 package io.tidewater.formats.csv;
 
+import io.tidewater.api.rows.TypeGuess;
 import io.tidewater.api.schema.Lexer;
-import io.tidewater.api.schema.Type;
-import io.tidewater.formats.text.TypeGuess;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +50,12 @@ final class CsvColumnGuess {
         }
     }
 
-    Type type() {
-        return onlyAddresses && sampled > 0 ? Type.STRING : guess.type();
+    /** To be called after the last value. */
+    TypeGuess finish() {
+        if (onlyAddresses && sampled > 0) {
+            guess.seeQuoted("");
+        }
+        return guess;
     }
 
     Optional<String> surprise(String column) {

@@ -1,10 +1,11 @@
 package io.tidewater.formats.csv;
 
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.TypeGuess;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.formats.text.TypeGuess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -30,6 +31,17 @@ public final class CsvInference {
         return new CsvInference(new CsvInput(in, options, notes), options.notation()).infer(notes);
     }
 
+    /** Shows its cells as evidence, to which other inputs may add. */
+    public static void show(InputStream in, CsvOptions options, Consumer<String> notes, NewColumns columns)
+            throws IOException {
+        var inference = new CsvInference(new CsvInput(in, options, notes), options.notation());
+        List<String> names = inference.infer(notes).names();
+        for (int i = 0; i < names.size(); i++) {
+            TypeGuess cells = inference.guesses.get(i).finish();
+            columns.member(names.get(i)).ifPresent(place -> place.seeCells(cells));
+        }
+    }
+
     private Schema infer(Consumer<String> notes) throws IOException {
         long headerLine = input.line();
         try {
@@ -40,8 +52,8 @@ public final class CsvInference {
             throw e.atLine(input.line());
         }
         List<Field> fields = IntStream.range(0, guesses.size())
-                .mapToObj(
-                        i -> Field.optional(input.names().get(i), guesses.get(i).type()))
+                .mapToObj(i -> Field.optional(
+                        input.names().get(i), guesses.get(i).finish().type()))
                 .toList();
         boolean title = rows > 1 && rowsWithSeparators == rows;
         if (title || namesLookLikeValues(fields)) {

@@ -47,7 +47,13 @@ public final class JsonNewColumns {
             }
             case VALUE_STRING -> place.see("");
             case VALUE_TRUE, VALUE_FALSE -> place.see(true);
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> place.see(parser.getNumberValue());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+                if (parser.isNaN()) {
+                    place.see(parser.getDoubleValue());
+                } else {
+                    place.seeNumber(parser.getText());
+                }
+            }
             default -> {}
         }
     }
