@@ -130,7 +130,7 @@ final class TableFeed {
         cut(builder.build());
         while (!unsent.isEmpty()) {
             writer.append(
-                    unsent.get(0).rows().movedTo(writer.table()),
+                    unsent.get(0).rows().movedTo(writer.table().history()),
                     unsent.get(0).cursor().toString());
             unsent.remove(0);
         }

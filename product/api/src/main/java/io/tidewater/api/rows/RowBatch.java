@@ -5,7 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -164,21 +164,21 @@ public final class RowBatch {
      * Rows that a writer built in one of a table's schemas, as they would be stored in its newest. Like a node, it rounds
      * nothing that a widened column holds, and refuses rows of a dropped column whose name another has taken.
      */
-    public RowBatch movedTo(TableDefinition table) {
+    public RowBatch movedTo(SchemaHistory table) {
         int own = table.schemas().lastIndexOf(schema);
         if (own < 0) {
-            throw new IllegalArgumentException(table.name() + " never had the columns (" + schema + ")");
+            throw new IllegalArgumentException("the table never had the columns (" + schema + ")");
         }
-        if (own == table.schemaId()) {
+        if (schema.equals(table.current())) {
             return this;
         }
-        table.history().replacedName(own).ifPresent(name -> {
+        table.replacedName(own).ifPresent(name -> {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT,
-                    "column " + Lexer.show(name) + " of " + table.name()
+                    "column " + Lexer.show(name)
                             + " was dropped after these rows were made, and another column now has its name");
         });
-        return asGivenIn(table.schema());
+        return asGivenIn(table.current());
     }
 
     /** As {@link #project}, but a float that becomes a double gets back the digits that it was given with. */
