@@ -411,8 +411,8 @@ class SinkTest {
             topic.write(Map.of("id", "x", "junk", 1, "flag", "text"));
         }
         topic.write(Map.of("id", 0, "flag", true));
-        topic.write(Map.of("id", -1, "flag", List.of(1), "rival", 1));
-        topic.write(Map.of("id", -1, "mixed", List.of(1, List.of(2))));
+        topic.write(Map.of("id", -1, "flag", 1.5, "rival", 1));
+        topic.write(Map.of("id", -1, "mixed", List.of(1.5, List.of(2))));
 
         FakeWorker worker = worker(DEAD_LETTERS).catchUp();
 
