@@ -15,7 +15,7 @@ ANSWERS = {
     "alter_table": {"table", "schema_conflict", "no_such_table"},
     "drop_table": {"done", "no_such_table"},
     "open_stream": {"opened", "stream_fenced", "no_such_table"},
-    "append": {"appended", "offset_gap", "stream_fenced", "no_such_stream", "no_such_table"},
+    "append": {"appended", "commit_forgotten", "offset_gap", "stream_fenced", "no_such_stream", "no_such_table"},
     "delete_stream": {"done", "stream_fenced", "no_such_stream", "no_such_table"},
     "list_streams": {"streams", "no_such_table"},
     "seal": {"sealed", "no_such_table"},

@@ -238,7 +238,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.add(scans.endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
-        endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING)).endpoint());
+        endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING), store).endpoint());
         endpoints.add(new DeleteApi(client, scans::count).endpoint());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());

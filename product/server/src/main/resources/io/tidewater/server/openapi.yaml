@@ -1104,7 +1104,7 @@ components:
       required: [result, next_offset]
       properties:
         result: {const: appended}
-        unverified: {type: boolean, description: 'Nothing was stored, since those offsets have rows, and the node cannot tell whether they are these.'}
+        unverified: {type: boolean, description: 'Only on a connection. Nothing was stored, since those offsets have rows, and the node cannot tell whether they are these.'}
         next_offset: {type: integer, format: int64}
     TransactionReply:
       type: object

@@ -37,8 +37,18 @@ class RepeatsTest {
 
     /** The stream's last batch has rows 2 to 5. The same numbers are offsets and ids, unless the ids are shifted. */
     @ParameterizedTest
-    @CsvSource({"2, 6", "2, 4", "2, 3", "4, 6", "5, 6", "0, 6", "0, 3", "0, 2", "0, 1"})
-    void otherRowsAreRefusedAndTheSameAreNotHoweverTheyAreCut(int from, int to) {
+    @CsvSource({
+        "2, 6, true",
+        "2, 4, false",
+        "2, 3, true",
+        "4, 6, false",
+        "5, 6, true",
+        "0, 6, false",
+        "0, 3, false",
+        "0, 2, true",
+        "0, 1, true"
+    })
+    void otherRowsAreRefusedAndTheSameAreConfirmedOrUnknownHoweverTheyAreCut(int from, int to, boolean provable) {
         append(0, Http.rows(0, 2)).ok();
         append(2, Http.rows(2, 6)).ok();
 
@@ -46,8 +56,12 @@ class RepeatsTest {
 
         assertThat(other.code()).isEqualTo("offset_overlap");
         assertThat(other.text()).contains("already has other rows", "Send new rows at offset 6");
-        assertThat(append(from, Http.rows(from, to)).ok().path("next_offset").asInt())
-                .isEqualTo(to);
+        Http.Response same = append(from, Http.rows(from, to));
+        if (provable) {
+            assertThat(same.ok().path("next_offset").asInt()).isEqualTo(to);
+        } else {
+            assertThat(same.code()).isEqualTo("commit_forgotten");
+        }
         assertThat(http.count(table)).isEqualTo(6);
     }
 
@@ -57,22 +71,51 @@ class RepeatsTest {
         assertThat(append(0, Http.rows(0, 2)).ok().has("unverified")).isFalse();
         append(2, Http.rows(2, 6)).ok();
 
-        assertThat(append(from, Http.rows(from + 100, to + 100))
-                        .ok()
-                        .path("unverified")
-                        .asBoolean())
-                .isTrue();
-        assertThat(append(2, Http.rows(2, 3) + Http.rows(103, 104))
-                        .ok()
-                        .path("unverified")
-                        .asBoolean())
-                .isTrue();
+        assertThat(append(from, Http.rows(from + 100, to + 100)).code()).isEqualTo("commit_forgotten");
+        assertThat(append(2, Http.rows(2, 3) + Http.rows(103, 104)).code()).isEqualTo("commit_forgotten");
         assertThat(append(2, Http.rows(2, 6)).ok().has("unverified")).isFalse();
         assertThat(call("jsonl", (Http.rows(0, 1) + Http.rows(101, 102)).getBytes(UTF_8))
-                        .path("unverified")
-                        .asBoolean())
-                .isTrue();
+                        .path("code")
+                        .asText())
+                .isEqualTo("commit_forgotten");
         assertThat(http.count(table)).isEqualTo(6);
+    }
+
+    @Test
+    void aWriterThatStartsOverAfterADropIsNotAcknowledged() {
+        append(0, Http.rows(0, 2)).ok();
+        append(2, Http.rows(2, 4)).ok();
+        http.send("PATCH", "/v1/tables/" + table, Http.quoted("{'drop_column': 'url'}"))
+                .ok();
+        append(0, Http.rows(0, 2)).ok();
+        handle = open();
+
+        assertThat(append(0, Http.quoted("{'id': 7}\n{'id': 8}")).code()).isEqualTo("commit_forgotten");
+        assertThat(append(2, Http.quoted("{'id': 7}\n{'id': 8}")).code()).isEqualTo("commit_forgotten");
+    }
+
+    @Test
+    void otherFloatsAreRefusedAfterAWidening() {
+        append(0, Http.quoted("{'ratio': 0.1}")).ok();
+        http.send("PATCH", "/v1/tables/" + table, Http.quoted("{'widen_column': 'ratio', 'type': 'double'}"))
+                .ok();
+
+        assertThat(append(0, Http.quoted("{'ratio': 0.2}")).code()).isEqualTo("offset_overlap");
+        append(0, Http.quoted("{'ratio': 0.1}")).ok();
+    }
+
+    @Test
+    void aCursorAtAnOutdatedOffsetIsAcknowledgedOnlyIfItWasSaved() {
+        String append = path() + "/append?handle=" + handle + "&offset=0";
+        http.post(append + "&sequence=1&cursor=early", "").ok();
+        http.post(append + "&sequence=2&cursor=kept", Http.rows(0, 2)).ok();
+
+        http.post(append + "&sequence=1&cursor=early", "").ok();
+        assertThat(http.post(append + "&sequence=3&cursor=lost", "").code()).isEqualTo("commit_forgotten");
+        assertThat(http.post(append + "&sequence=3&cursor=lost", Http.rows(0, 2))
+                        .code())
+                .isEqualTo("commit_forgotten");
+        assertThat(http.post(path() + "/open", "").ok().path("cursor").asText()).isEqualTo("kept");
     }
 
     @Test
@@ -169,7 +212,7 @@ class RepeatsTest {
     }
 
     private JsonNode call(String format, byte[] rows) {
-        String[] idAndToken = handle.split("\\.", 2);
+        String[] idAndToken = handle.split("\\.", 3);
         return http.calls("""
                         {'op': 'append', 'table': '%s', 'table_id': '%s', 'tablet': 0, 'stream': 'hook', 'token': %s,
                          'offset': 0, 'sequence': 0, 'schema_id': 0, 'format': '%s', 'rows': '%s'}""".formatted(

@@ -18,8 +18,19 @@ public record BatchDigest(long all, long firstRow, long lastRow) {
         return new BatchHasher(batch).hash(schema);
     }
 
-    /** Whether two of these hashes prove that their rows differ. */
-    public static boolean differ(long one, long other, boolean sameSchema) {
-        return sameSchema ? one != other : one >>> Integer.SIZE != other >>> Integer.SIZE;
+    /** Whether two of these hashes, with no drop between their schemas, prove that their rows differ. */
+    public static boolean differ(long one, long other, boolean sameFloatTypes) {
+        return sameFloatTypes ? one != other : one >>> Integer.SIZE != other >>> Integer.SIZE;
+    }
+
+    /** Joins the hashes of two batches in either order, and keeps the halves apart. */
+    public static long sum(long one, long other) {
+        return (((one >>> Integer.SIZE) + (other >>> Integer.SIZE)) << Integer.SIZE)
+                | Integer.toUnsignedLong((int) one + (int) other);
+    }
+
+    /** A hash of two numbers, of which the first may be such a hash. */
+    public static long chain(long first, long second) {
+        return BatchHasher.mix(BatchHasher.mix(first) + second);
     }
 }

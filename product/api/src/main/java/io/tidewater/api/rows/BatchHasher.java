@@ -189,7 +189,7 @@ final class BatchHasher {
     }
 
     /** SplitMix64's finalizer, which takes 0 to 0. */
-    private static long mix(long value) {
+    static long mix(long value) {
         long mixed = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
         mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
         return mixed ^ mixed >>> 31;

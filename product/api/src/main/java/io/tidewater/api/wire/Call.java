@@ -280,6 +280,7 @@ public sealed interface Call<R extends Reply> {
             /**
              * A batch of no stream, which is stored once under the key in {@code cursor}, at that key's tablet. Without a key, any
              * tablet knows it by {@code stream} and {@code sequence}, for a few minutes. Only a repeat may be in an earlier schema.
+             * {@code offset} is when its first copy was sent, in milliseconds, or 0 if that is not known.
              */
             POST;
 
@@ -303,6 +304,12 @@ public sealed interface Call<R extends Reply> {
                 RowFormat format,
                 byte[] rows) {
             this(table, tableId, tablet, stream, token, offset, sequence, schemaId, cursor, format, rows, null);
+        }
+
+        /** The same text or Arrow rows, to be read by another schema's names. */
+        public Append inSchema(int other) {
+            return new Append(
+                    table, tableId, tablet, stream, token, offset, sequence, other, cursor, format, rows, purpose);
         }
 
         /** Another batch of the same writer, schema and format. */

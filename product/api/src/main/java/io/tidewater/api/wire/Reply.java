@@ -137,6 +137,18 @@ public sealed interface Reply {
         public Appended(long nextOffset) {
             this(nextOffset, null);
         }
+
+        /** For a sender that chooses its own offsets, and so may have used these for other rows. It throws if this is unverified. */
+        public Appended confirmed() {
+            if (unverified != null) {
+                throw new TidewaterException(
+                        ErrorCode.COMMIT_FORGOTTEN,
+                        "an earlier batch has this one's place, and the node cannot tell whether it was the same. Nothing more was stored."
+                                + " If you sent these rows and this cursor there before, carry on. Otherwise open the stream again and go by"
+                                + " its next_offset, or give the part a new id");
+            }
+            return this;
+        }
     }
 
     /**

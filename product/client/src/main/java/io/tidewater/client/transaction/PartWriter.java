@@ -100,7 +100,7 @@ public final class PartWriter {
         checkOpen();
         sendHeld();
         ended = "the part is finished";
-        var part = new Part(id, batches);
+        Part part = sent();
         return Operation.run(
                 caller,
                 operation -> operation
@@ -115,6 +115,10 @@ public final class PartWriter {
         ended = "the part was abandoned";
         held.clear();
         underWay.forEach(batch -> batch.cancel(false));
+    }
+
+    Part sent() {
+        return new Part(id, batches);
     }
 
     boolean hasRows() {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,13 +86,14 @@ public final class TransactionWriter {
 
     /** Stages one batch for the next commit. The same rows give the same part, so a process that starts again makes the same commit. */
     public CompletableFuture<Part> stageRepeatably(RowFormat format, byte[] batch) {
+        return transactions.stage(table, repeatablePartOf(batch).id(), next.token(), format, batch);
+    }
+
+    /** What {@link #stageRepeatably} gives if the batch has rows. */
+    public Part repeatablePartOf(byte[] batch) {
         String seed = next + "/" + UUID.nameUUIDFromBytes(batch);
-        return transactions.stage(
-                table,
-                UUID.nameUUIDFromBytes(seed.getBytes(StandardCharsets.UTF_8)).toString(),
-                next.token(),
-                format,
-                batch);
+        return new Part(
+                UUID.nameUUIDFromBytes(seed.getBytes(StandardCharsets.UTF_8)).toString(), 1);
     }
 
     public CompletableFuture<Long> commit(@Nullable String newCursor) {
@@ -134,7 +136,7 @@ public final class TransactionWriter {
             return operation.call(Transactions.smallCommit(
                     table.name(), name, handle, newCursor, all.schemaId(), all.format(), all.bytes()));
         }
-        return operation.adopt(own.finish()).thenCompose(last -> {
+        Function<Part, CompletableFuture<Reply.Done>> commit = last -> {
             var parts = new ArrayList<>(others);
             if (last.batches() > 0) {
                 parts.add(last);
@@ -150,7 +152,13 @@ public final class TransactionWriter {
                     replace,
                     table.schemaId(),
                     null));
-        });
+        };
+        return operation
+                .adopt(own.finish())
+                .handle((last, failure) -> failure == null
+                        ? commit.apply(last)
+                        : Transactions.commitDespite(failure, () -> commit.apply(own.sent())))
+                .thenCompose(Function.identity());
     }
 
     /** Ends it, and says whether that has left out any rows. Nothing is sent, and nothing needs cleaning up. */

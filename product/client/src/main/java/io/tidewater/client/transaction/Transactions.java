@@ -17,6 +17,7 @@ import io.tidewater.protocol.routing.Ids;
 import io.tidewater.protocol.routing.Operation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens, lists and deletes transactions, and stages parts for them. Thread-safe. */
@@ -115,6 +116,13 @@ public final class Transactions {
                 .findFirst()
                 .orElseThrow(() -> new TidewaterException(
                         ErrorCode.NO_SUCH_TRANSACTION, table + " has no transaction \"" + name + '"'));
+    }
+
+    /** Sends a commit though staging its rows has failed, since an earlier copy may be stored. If none is, that failure stands. */
+    public static <T> CompletableFuture<T> commitDespite(Throwable staging, Supplier<CompletableFuture<T>> commit) {
+        return TidewaterException.from(staging).code().remedy() == ErrorCode.Remedy.FIX_REQUEST
+                ? commit.get().exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_PART, () -> Futures.failed(staging)))
+                : Futures.failed(staging);
     }
 
     /** The call that commits one batch of rows, or none, with a cursor. */

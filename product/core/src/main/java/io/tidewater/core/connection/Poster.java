@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +55,16 @@ public final class Poster {
 
     private final String id;
     private final Map<TableName, TableDefinition> recent;
+    private final LongSupplier latestMillis;
     private final AtomicLong posts = new AtomicLong();
 
     /**
      * @param id drawn at random. All its posts share it as their stream's name, so that a connection binds it once for a tablet
      * @param recent may forget any entry
+     * @param latestMillis a time that the store's clock has not passed, by which a tablet knows a copy that is too old
      */
-    public Poster(String id, Map<TableName, TableDefinition> recent) {
+    public Poster(String id, Map<TableName, TableDefinition> recent, LongSupplier latestMillis) {
+        this.latestMillis = latestMillis;
         this.id = id;
         this.recent = recent;
     }
@@ -177,7 +181,7 @@ public final class Poster {
                 tabletOf(post, table),
                 id,
                 0,
-                0,
+                latestMillis.getAsLong(),
                 post.number,
                 table.schemaId(),
                 post.key,

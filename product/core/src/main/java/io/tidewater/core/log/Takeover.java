@@ -215,7 +215,7 @@ public final class Takeover<S extends LogState> {
         if (first == null) {
             return Futures.completed(replayed);
         }
-        return Futures.supplyAsync(() -> first.encode(env.level().current()), env.background())
+        return Futures.supplyAsync(first::encode, env.background())
                 .thenCompose(bytes -> env.store().upload(first.key(), bytes))
                 .thenApply(_ -> replayed);
     }

@@ -68,7 +68,7 @@ public final class Trimmer {
         long recent = trimmedThrough - LOOK_BACK;
         boolean stayed = folder.equals(trimmedFolder);
         CompletableFuture<Void> done = requireLog(snapshot)
-                .thenApplyAsync(_ -> snapshot.encode(env.level().current()), env.chores())
+                .thenApplyAsync(_ -> snapshot.encode(), env.chores())
                 .thenCompose(bytes -> env.store().upload(snapshot.key(), bytes))
                 .thenCompose(_ -> findSpent(folder, cut, stayed ? recent : 0))
                 .thenCompose(this::delete);

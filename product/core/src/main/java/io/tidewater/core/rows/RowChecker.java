@@ -15,6 +15,7 @@ import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.KnownTablet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,17 @@ public final class RowChecker {
     /** The checked record, or nothing if only the tablet's owner can tell its schema or its rows grow too much. */
     public LogRecord.@Nullable Append checkIfKnown(Call.Append call, KnownTablet tablet) {
         List<Schema> known = tablet.schemas();
-        return call.schemaId() >= 0 && call.schemaId() < known.size() ? checkIfCheap(call, tablet.ref(), known) : null;
+        try {
+            return call.schemaId() >= 0 && call.schemaId() < known.size()
+                    ? checkIfCheap(call, tablet.ref(), known)
+                    : null;
+        } catch (TidewaterException e) {
+            // An earlier copy may have been stored in another schema.
+            if (e.code() == ErrorCode.BAD_ROWS && known.size() > 1 && goesByNames(call)) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     /** Whether a record from {@link #checkIfKnown} is right for a table that may have had a float widened since. */
@@ -68,6 +79,38 @@ public final class RowChecker {
         return check(call, refOf(call), tableSchemas, MOST_DECODED_BYTES);
     }
 
+    /**
+     * The same for a batch whose place is taken by one in the schema {@code firstId}. If possible it is read as that one was,
+     * so that their digests can be compared. Its record can store nothing.
+     */
+    public LogRecord.Append checkAsRepeat(Call.Append call, List<Schema> tableSchemas, int firstId) {
+        var readings = new ArrayList<Call.Append>();
+        if (call.schemaId() <= firstId) {
+            readings.add(call);
+        }
+        // An HTTP handle's schema moves on as columns are added, and a first copy may have brought columns of its own.
+        if (goesByNames(call)
+                && call.schemaId() != firstId
+                && (call.schemaId() < firstId
+                        || tableSchemas.get(call.schemaId()).isExtensionOf(tableSchemas.get(firstId)))) {
+            readings.add(call.inSchema(firstId));
+        }
+        for (Call.Append reading : readings) {
+            try {
+                return checkInFull(reading, tableSchemas.subList(0, firstId + 1));
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.BAD_ROWS) {
+                    throw e;
+                }
+            }
+        }
+        return checkInFull(call, tableSchemas);
+    }
+
+    private static boolean goesByNames(Call.Append call) {
+        return call.format() != RowFormat.NATIVE && call.format() != RowFormat.NATIVE_DOUBLES;
+    }
+
     public static TabletRef refOf(Call.Append call) {
         return new TabletRef(call.table(), call.tableId(), call.tablet());
     }
@@ -88,7 +131,7 @@ public final class RowChecker {
      * The schema in which an append's rows are stored. That is the writer's own, unless it would round numbers for which
      * the table now has a double. Rows that are to be refused for their schema keep it.
      */
-    private static int schemaIdFor(Call.Append call, List<Schema> tableSchemas) {
+    public static int schemaIdFor(Call.Append call, List<Schema> tableSchemas) {
         int newest = tableSchemas.size() - 1;
         boolean wouldRound = call.schemaId() < newest
                 && call.format() != RowFormat.NATIVE

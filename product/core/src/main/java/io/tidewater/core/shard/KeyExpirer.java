@@ -7,7 +7,9 @@ import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.StoreTime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,12 +24,17 @@ final class KeyExpirer {
     /** Keys expire together in so many steps of their time, so that forgetting them takes few records. */
     private static final int STEPS = 60;
 
+    /** A copy is refused this long before its first one may be forgotten. */
+    private static final Duration MARGIN = Duration.ofMinutes(1);
+
     private final ShardContext context;
+    private final WaryClock clock;
     private final Set<Tablet> tablets = new LinkedHashSet<>();
     private boolean running;
 
     KeyExpirer(ShardContext context) {
         this.context = context;
+        this.clock = new WaryClock(this::toldTime, context.env().loop()::nanoTime, longestKept());
         context.manifest().tablets().forEach(this::watch);
     }
 
@@ -38,7 +45,13 @@ final class KeyExpirer {
         long step = Math.ceilDiv(keptMillis, STEPS);
         return sent.asPost(
                 key == null ? "#" + sent.sequence() + " " + sent.stream() : nameOf(key),
-                Math.ceilDiv(now().latestMillis() + keptMillis, step) * step);
+                Math.ceilDiv(clock.now().latestMillis() + keptMillis, step) * step);
+    }
+
+    /** Whether an earlier copy of this post may have been forgotten. A node that freezes sends its copy on waking. */
+    boolean isTooOld(LogRecord.Append sent) {
+        Duration oldest = (sent.cursor() == null ? WITHOUT_A_KEY : longestKept()).minus(MARGIN);
+        return sent.offset() != 0 && clock.now().earliestMillis() - sent.offset() > oldest.toMillis();
     }
 
     static String nameOf(String key) {
@@ -55,14 +68,18 @@ final class KeyExpirer {
 
     private CompletableFuture<Void> round() {
         tablets.removeIf(tablet -> tablet.isDropped() || tablet.keys().size() == 0);
-        long now = now().earliestMillis();
+        long now = clock.now().earliestMillis();
         return Futures.allOf(tablets.stream()
                 .filter(tablet -> tablet.keys().anyExpiredAt(now))
                 .map(tablet -> context.log().submit(new LogRecord.ForgetKeys(tablet.ref(), now), ShardLog.Pace.GATHER))
                 .toArray(CompletableFuture[]::new));
     }
 
-    private StoreTime now() {
+    private Duration longestKept() {
+        return Collections.max(List.of(WITHOUT_A_KEY, context.settings().keyRetention()));
+    }
+
+    private StoreTime toldTime() {
         long own = context.env().loop().wallMillis();
         return context.env()
                 .store()

@@ -2,10 +2,12 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.SavedKey;
@@ -27,9 +29,11 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -199,12 +203,19 @@ final class StreamCalls {
     }
 
     private void take(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet, Completion<Reply> reply) {
-        boolean holds = checked != null
-                && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
+        List<Schema> known = tablet.definition().schemas();
+        OptionalInt first = known.size() == 1 || call.format() == RowFormat.NATIVE || call.schemaId() < 0
+                ? OptionalInt.empty()
+                : tablet.schemaOfFirstCopy(call);
+        if (first.isPresent() && first.getAsInt() != RowChecker.schemaIdFor(call, known)) {
+            reply.follow(appendSlowly(call, tablet, () -> checkAsRepeat(call, known, first.getAsInt())));
+            return;
+        }
+        boolean holds = checked != null && RowChecker.stillHolds(checked, call, known);
         LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
         // A batch stays behind its stream's earlier ones, wherever they are.
         if (record == null || decodeQueue.holdsStreamOf(call)) {
-            reply.follow(appendSlowly(call, tablet));
+            reply.follow(appendSlowly(call, tablet, () -> checker.checkInFull(call, known)));
         } else {
             log(call, record, tablet, reply);
         }
@@ -215,12 +226,26 @@ final class StreamCalls {
         return checker.checkOnLoop(call, tablet.definition().schemas());
     }
 
-    private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet) {
+    private LogRecord.Append checkAsRepeat(Call.Append call, List<Schema> known, int firstId) {
+        try {
+            return checker.checkAsRepeat(call, known, firstId);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.BAD_ROWS || call.purpose() != Call.Append.Purpose.COMMIT) {
+                throw e;
+            }
+            throw new TidewaterException(
+                    ErrorCode.COMMIT_FORGOTTEN,
+                    "commit " + call.sequence()
+                            + " has been made, and these rows cannot be compared with it. Open the transaction again, and go by its cursor: "
+                            + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet, Supplier<LogRecord.Append> check) {
         if (!decodeQueue.hasRoomFor(call)) {
             return Futures.completed(
                     admission.refuse("batches that are large or grow much when decoded are waiting their turn"));
         }
-        List<Schema> known = tablet.definition().schemas();
         return decodeQueue.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
             Optional<Reply> refusal = admission.refusalToGrow(tablet);
@@ -229,7 +254,7 @@ final class StreamCalls {
                 return Futures.completed(refusal.get());
             }
             return context.env()
-                    .offload(() -> checker.checkInFull(call, known))
+                    .offload(check)
                     .whenComplete((_, _) -> decodeQueue.endTurnSoon())
                     .thenCompose(record -> Completion.<Reply>of(reply -> log(call, record, tablet, reply)));
         });
@@ -238,14 +263,9 @@ final class StreamCalls {
     private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
         admission.decoded(call, sent);
         if (call.purpose() == Call.Append.Purpose.PART) {
-            Optional<Outcome.Refused> outdated = tablet.formerSchemas().obstacleTo(sent.schemaId());
-            if (outdated.isPresent()) {
-                reply.succeed(Replies.of(outdated.get()));
-                return;
-            }
             reply.follow(stager.stage(sent, tablet)
                     .thenApply(outcome ->
-                            outcome instanceof Outcome.Done ? new Reply.Appended(sent.rows()) : Replies.of(outcome)));
+                            outcome instanceof Outcome.Done done ? appended(sent, done) : Replies.of(outcome)));
             return;
         }
         boolean posted = call.purpose() == Call.Append.Purpose.POST;
@@ -255,9 +275,17 @@ final class StreamCalls {
             reply.succeed(Reply.Failure.of(ErrorCode.BAD_REQUEST, "that key does not belong to " + tablet));
             return;
         }
+        if (posted && keys.isTooOld(sent)) {
+            reply.succeed(Reply.Failure.of(
+                    ErrorCode.COMMIT_FORGOTTEN,
+                    "this post was held up for so long that its table no longer knows whether it was stored"));
+            return;
+        }
         LogRecord.Append record = posted
                 ? keys.recordOf(sent)
-                : sent.commit() ? sent : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
+                : sent.commit()
+                        ? countedIfAllowed(sent)
+                        : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
         batches.submit(record, tablet, new Completion<>() {
             @Override
             public void succeed(Outcome outcome) {
@@ -267,7 +295,7 @@ final class StreamCalls {
                         keys.watch(tablet);
                     }
                     mergeTrigger.checkSize(tablet);
-                    reply.succeed(new Reply.Appended(record.offset() + record.rows(), done.unverified() ? true : null));
+                    reply.succeed(appended(record, done));
                 } else {
                     reply.succeed(Replies.of(outcome));
                 }
@@ -278,6 +306,14 @@ final class StreamCalls {
                 reply.fail(why);
             }
         });
+    }
+
+    private LogRecord.Append countedIfAllowed(LogRecord.Append commit) {
+        return context.env().level().current() >= 4 ? commit.withRowsCounted() : commit;
+    }
+
+    private static Reply appended(LogRecord.Append record, Outcome.Done done) {
+        return new Reply.Appended(record.offset() + record.rows(), done.unverified() ? true : null);
     }
 
     /** A repeat gets the same reply as a new batch, so only the manifest knows what was stored. */

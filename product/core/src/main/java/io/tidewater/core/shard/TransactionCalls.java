@@ -14,10 +14,10 @@ import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.state.CommitAttempt;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
-import io.tidewater.core.shard.state.Transactions;
 import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
 import java.util.HashMap;
@@ -112,14 +112,9 @@ final class TransactionCalls {
     }
 
     private static Optional<Outcome> settled(Tablet home, Call.CommitParts call) {
-        var attempt = new Transactions.Attempt(
-                call.name(),
-                call.token(),
-                call.number(),
-                call.cursor(),
-                SavedTransaction.CommitDigest.of(call.parts(), StagedCommit.hashOf(call.replace())));
+
         return home.transactions()
-                .settled(attempt)
+                .settled(CommitAttempt.of(call, home.staged()), home.formerSchemas())
                 .or(
                         () -> call.parts().stream()
                                 .filter(part ->

@@ -98,6 +98,7 @@ final class FirstStates {
                 tablet.keys(),
                 tablet.withTransactions(entry -> entry.heldBy(0)).transactions(),
                 tablet.staged(),
+                null,
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 generations,

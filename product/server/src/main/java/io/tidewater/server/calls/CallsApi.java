@@ -3,6 +3,7 @@ package io.tidewater.server.calls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
@@ -145,6 +146,13 @@ public final class CallsApi {
 
         /** A request's one description is shared with others, and waits for its turn instead. */
         private Reply admit(Reply reply) {
+            if (reply instanceof Reply.Appended appended) {
+                try {
+                    return appended.confirmed();
+                } catch (TidewaterException unknown) {
+                    return Reply.Failure.of(unknown);
+                }
+            }
             long bytes = ReplyMemory.sizeOf(reply);
             boolean free =
                     bytes == 0 || isOneDescription(reply) || replyBytes.addAndGet(bytes) <= ReplyMemory.FREE_BYTES;

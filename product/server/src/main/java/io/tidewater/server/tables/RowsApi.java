@@ -6,6 +6,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.connection.Poster;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.formats.Gunzip;
@@ -16,6 +17,8 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Handler;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +40,7 @@ public final class RowsApi {
     private final Poster poster;
 
     /** {@code bulk} decodes bodies, in up to half of the memory that passes decode in. */
-    public RowsApi(ClientLogic client, Executor bulk, MemoryPool decoding) {
+    public RowsApi(ClientLogic client, Executor bulk, MemoryPool decoding, ObjectStore store) {
         this.client = client;
         this.bulk = bulk;
         this.memory = new DecodingMemory(decoding, decoding.mostBytes() / 2);
@@ -50,7 +53,12 @@ public final class RowsApi {
                                 table.schemas().size() * table.schema().highestId())
                         .executor(Runnable::run)
                         .build()
-                        .asMap());
+                        .asMap(),
+                () -> Math.max(
+                        client.scheduler().wallMillis(),
+                        store.storeTime(Keys.CLUSTER)
+                                .map(StoreTime::latestMillis)
+                                .orElse(0L)));
     }
 
     public Endpoint endpoint() {

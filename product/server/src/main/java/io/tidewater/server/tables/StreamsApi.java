@@ -100,11 +100,12 @@ public final class StreamsApi {
                 ClientLogic.formatOf(exchange),
                 rows);
         return Answer.json(client.sendRows(
-                exchange,
-                writer.orElseThrow().view(table),
-                rows,
-                bulk,
-                in -> client.caller(exchange).call(append.apply(in))));
+                        exchange,
+                        writer.orElseThrow().view(table),
+                        rows,
+                        bulk,
+                        in -> client.caller(exchange).call(append.apply(in)))
+                .confirmed());
     }
 
     private Answer delete(Exchange exchange) {

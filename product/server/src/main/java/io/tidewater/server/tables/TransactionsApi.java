@@ -19,6 +19,7 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +88,22 @@ public final class TransactionsApi {
             TableDefinition table = writer.view(client.describe(exchange));
             Function<TableDefinition, TransactionWriter> holder =
                     in -> client.transactions(exchange).resume(in, given.path("name"), handle);
-            Part part = client.sendRows(
-                    exchange,
-                    table,
-                    rows,
-                    bulk,
-                    in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows));
-            exchange.await(holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), replace.get()));
+            Function<Part, CompletableFuture<Long>> commit =
+                    part -> holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), replace.get());
+            CompletableFuture<Long> done;
+            try {
+                done = commit.apply(client.sendRows(
+                        exchange,
+                        table,
+                        rows,
+                        bulk,
+                        in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows)));
+            } catch (TidewaterException staging) {
+                done = Transactions.commitDespite(
+                        staging,
+                        () -> exchange.tie(commit.apply(holder.apply(table).repeatablePartOf(rows))));
+            }
+            exchange.await(done);
             return committed(handle, writer);
         }
         Function<TableDefinition, Call.Append> commit = in -> Transactions.smallCommit(

@@ -89,8 +89,15 @@ public final class SimulatedStore {
         }
     }
 
+    private Duration dateError = Duration.ZERO;
+
     public SimulatedStore(World world) {
         this(world, STRIPES);
+    }
+
+    /** From now on its answers tell a time that is wrong by this much. */
+    public void setDateError(Duration error) {
+        dateError = error;
     }
 
     public SimulatedStore(World world, int stripes) {
@@ -442,7 +449,7 @@ public final class SimulatedStore {
 
         @Override
         public Optional<StoreTime> storeTime(String prefix) {
-            long now = Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000;
+            long now = Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000 + dateError.toMillis();
             return Optional.of(new StoreTime(now, now));
         }
 

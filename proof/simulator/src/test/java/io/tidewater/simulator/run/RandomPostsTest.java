@@ -107,7 +107,14 @@ class RandomPostsTest {
             return Futures.done();
         }
         RowBatch rows = Rows.batch(Rows.FIRST_SCHEMA, post.batch.firstId(), post.rows);
-        return posters.computeIfAbsent(node.host(), host -> new Poster(Ids.draw(host), new HashMap<>()))
+        return posters.computeIfAbsent(
+                        node.host(),
+                        host -> new Poster(
+                                Ids.draw(host),
+                                new HashMap<>(),
+                                () -> Math.max(
+                                        host.wallMillis(),
+                                        Host.FIRST_WALL_MILLIS + cluster.world().nowNanos() / 1_000_000)))
                 .post(
                         node.forwarder(),
                         TABLE,

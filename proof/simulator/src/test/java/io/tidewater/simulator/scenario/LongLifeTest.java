@@ -73,7 +73,9 @@ class LongLifeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A stream keeps no digest of its middle", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(
+            value = "On a connection, nothing tells this writer from a library that repeats a batch",
+            withExceptions = MultipleFailuresError.class)
     void otherRowsInPlaceOfAnEarlierBatchAreRefused() {
         Client.Writer writer = story.open("job");
         for (int batch = 0; batch < 3; batch++) {

@@ -26,8 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -37,7 +41,8 @@ class PostsTest {
     @AutoClose
     final Story story = new Story(Story.hasty().keyRetention(Duration.ofSeconds(KEPT_SECONDS)), 1);
 
-    private final Poster poster = new Poster("poster", new HashMap<>());
+    private final Poster poster =
+            new Poster("poster", new HashMap<>(), () -> story.client.host().wallMillis());
 
     @Test
     void aKeyIsKeptForItsTimeWhateverTheOwnersClocksSayAndThenForgottenUnasked() {
@@ -54,6 +59,45 @@ class PostsTest {
         assertThat(story.tablet(0).keys().size()).isZero();
         assertThat(postNewRow("key")).isEmpty();
         assertThat(story.rows()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 2})
+    void aKeyIsKeptForItsTimeThoughTheStoreTellsAWrongOneForAWhile(int minutes) {
+        postNewRow("before");
+        story.cluster.store().setDateError(Duration.ofMinutes(minutes));
+        postNewRow("during");
+        story.pass(15);
+        story.cluster.store().setDateError(Duration.ZERO);
+        story.pass(15);
+
+        assertThat(postNewRow("before")).contains(ErrorCode.KEY_REUSED);
+        assertThat(postNewRow("during")).contains(ErrorCode.KEY_REUSED);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "key")
+    void aCopyThatAFrozenNodeSendsAfterItsKeyIsForgottenStoresNothing(@Nullable String key) {
+        var sent = new ArrayList<Call<?>>();
+        Caller recording = new Caller() {
+            @Override
+            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
+                sent.add(call);
+                return story.client.router().call(call);
+            }
+        };
+        Batch batch = story.cluster.auditors().ledger().post(story.tablet(0).definition(), String.valueOf(key), 1);
+        byte[] row = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, batch.firstId(), 1));
+        story.await(poster.post(recording, ORDERS, key, _ -> Futures.completed(row)));
+        assertThat(story.await(story.ask(story.owner(), sent.getLast()))).isEqualTo(new Reply.Appended(1));
+        story.pass(330);
+        assertThat(story.tablet(0).keys().size()).isZero();
+
+        assertThat(story.await(story.ask(story.owner(), sent.getLast())))
+                .extracting("code")
+                .isEqualTo(ErrorCode.COMMIT_FORGOTTEN);
+        assertThat(story.rows()).isOne();
     }
 
     @Test

@@ -191,6 +191,24 @@ public sealed interface LogRecord {
                     keyUntilMillis);
         }
 
+        /** See {@link SavedDigest#counting}. */
+        public Append withRowsCounted() {
+            SavedDigest counted = digest == null ? null : digest.counting(rows);
+            return new Append(
+                    tablet,
+                    stream,
+                    token,
+                    offset,
+                    sequence,
+                    schemaId,
+                    cursor,
+                    rows,
+                    batch,
+                    counted,
+                    commit,
+                    keyUntilMillis);
+        }
+
         public Append asPost(String name, long untilMillis) {
             return new Append(tablet, name, 0, 0, 0, schemaId, null, rows, batch, digest, false, untilMillis);
         }

@@ -1,9 +1,32 @@
 package io.tidewater.core.format.record;
 
+import io.tidewater.core.format.Since;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One batch of a part, as data files that no version holds yet.
  *
  * @param token that of the only holder who may commit it, or 0 if any may
  * @param listKey a {@link FileList}, so that a manifest's size does not depend on columns or partitions
+ * @param digest tells a repeat from other rows
  */
-public record StagedBatch(String part, int index, long token, String listKey, long rows, long stagedAtMillis) {}
+public record StagedBatch(
+        String part,
+        int index,
+        long token,
+        String listKey,
+        long rows,
+        long stagedAtMillis,
+        @Since(4) @Nullable Digest digest) {
+    /** The hash of all its rows, as they were read in that schema. */
+    public record Digest(int schemaId, long hash) {
+        public static @Nullable Digest of(LogRecord.Append batch) {
+            SavedDigest rows = batch.digest();
+            return rows == null ? null : new Digest(batch.schemaId(), rows.all());
+        }
+    }
+
+    public StagedBatch(String part, int index, long token, String listKey, long rows, long stagedAtMillis) {
+        this(part, index, token, listKey, rows, stagedAtMillis, null);
+    }
+}

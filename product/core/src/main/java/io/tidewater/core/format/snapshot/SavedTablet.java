@@ -3,6 +3,7 @@ package io.tidewater.core.format.snapshot;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Since;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
@@ -32,6 +33,7 @@ public record SavedTablet(
         List<SavedKey> keys,
         List<SavedTransaction> transactions,
         List<StagedBatch> staged,
+        @Since(4) @Nullable List<CommittedBatch> committed,
         long retiredThrough,
         List<SavedMerge> merges,
         List<SavedGeneration> generations,
@@ -39,12 +41,25 @@ public record SavedTablet(
         List<SavedCut> cuts,
         @Nullable Long ticketBase,
         @Nullable Long lastWriteMillis) {
+    public SavedTablet {
+        // An absent list is read as an empty one, which level 3 may not write.
+        committed = committed == null || committed.isEmpty() ? null : committed;
+    }
+
     /**
      * What only a table's first tablet holds.
      *
      * @param published for each tablet, the generation through which {@code base} holds its rows
      */
     public record SavedHome(SavedBase base, List<Long> published, int installedSchemas, boolean dropped) {}
+
+    /**
+     * A part's batch that has been committed.
+     *
+     * @param place a hash of its part's id and its index
+     * @param hash of its digest and its count of rows
+     */
+    public record CommittedBatch(long place, long hash, long atMillis) {}
 
     /** An open whose writer has since been replaced or deleted. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -68,6 +83,7 @@ public record SavedTablet(
                 keys,
                 transactions,
                 staged,
+                committed,
                 retiredThrough,
                 merges,
                 generations.stream().map(SavedGeneration::withoutRows).toList(),

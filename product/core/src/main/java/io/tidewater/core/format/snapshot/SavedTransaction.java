@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
-import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.core.format.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param committers the latest holders that committed, oldest first. A holder whose reply was lost learns its outcome here
  * @param forgottenThrough commits through this one were made by holders that are no longer listed
  * @param stopped the table has lost rows that the cursor may count, so the name cannot be opened
+ * @param contents of those committers' commits that had parts
  */
 public record SavedTransaction(
         String name,
@@ -29,7 +30,24 @@ public record SavedTransaction(
         @Nullable String cursor,
         List<PastCommitter> committers,
         long forgottenThrough,
-        boolean stopped) {
+        boolean stopped,
+        @Since(4) @Nullable List<CommitContents> contents) {
+    public SavedTransaction {
+        // An absent list is read as an empty one, which level 3 may not write.
+        contents = contents == null || contents.isEmpty() ? null : contents;
+    }
+
+    public SavedTransaction(
+            String name,
+            long token,
+            long commits,
+            long rows,
+            @Nullable String cursor,
+            List<PastCommitter> committers,
+            long forgottenThrough,
+            boolean stopped) {
+        this(name, token, commits, rows, cursor, committers, forgottenThrough, stopped, null);
+    }
 
     /**
      * Tells a repeat of a commit from another one with its number.
@@ -53,9 +71,8 @@ public record SavedTransaction(
                                     .sum());
         }
 
-        public boolean differsFrom(CommitDigest other) {
-            return BatchDigest.differ(
-                    hash, other.hash, schemaId == other.schemaId || Math.min(schemaId, other.schemaId) == OF_PARTS);
+        public boolean namesParts() {
+            return schemaId == OF_PARTS;
         }
     }
 
@@ -69,7 +86,17 @@ public record SavedTransaction(
     }
 
     public SavedTransaction heldBy(long holder) {
-        return new SavedTransaction(name, holder, commits, rows, cursor, committers, forgottenThrough, stopped);
+        return new SavedTransaction(
+                name, holder, commits, rows, cursor, committers, forgottenThrough, stopped, contents);
+    }
+
+    public @Nullable CommitContents contentsOf(long number) {
+        return contents == null
+                ? null
+                : contents.stream()
+                        .filter(each -> each.number() == number)
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** For a table that has lost rows. Nothing says whose they were. */

@@ -8,6 +8,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
@@ -151,8 +152,9 @@ public record Snapshot(
         return folder().snapshot(position);
     }
 
+    /** A state holds only what its log or its backup did, and so needs no level that its cluster has not reached. */
     public byte[] encode() {
-        return Envelope.SNAPSHOT.write(this);
+        return Envelope.SNAPSHOT.write(this, Levels.NEWEST);
     }
 
     /** For a cluster at this level. */

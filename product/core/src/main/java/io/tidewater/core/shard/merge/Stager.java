@@ -15,9 +15,11 @@ import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -55,7 +57,17 @@ public final class Stager {
         var place = new Place(home, batch.stream(), batch.sequence());
         Staging earlier = underWay.get(place);
         if (earlier != null) {
-            return earlier.outcome.thenCompose(this::confirmed);
+            boolean same =
+                    batch.schemaId() == earlier.batch.schemaId() && Arrays.equals(batch.batch(), earlier.batch.batch());
+            return earlier.outcome.thenComposeAsync(
+                    outcome -> same ? confirmed(outcome) : stage(batch, home),
+                    context.env().loop());
+        }
+        Optional<Outcome> settled = home.staged()
+                .settled(batch, home.formerSchemas())
+                .or(() -> home.formerSchemas().obstacleTo(batch.schemaId()));
+        if (settled.isPresent()) {
+            return confirmed(settled.get());
         }
         var staging = new Staging(batch, home);
         long bytes = staging.bytes();
@@ -118,7 +130,10 @@ public final class Stager {
                                                 batch.token(),
                                                 listKey,
                                                 batch.rows(),
-                                                context.commitTimeMillis());
+                                                context.commitTimeMillis(),
+                                                context.env().level().current() >= 4
+                                                        ? StagedBatch.Digest.of(batch)
+                                                        : null);
                                         return context.log()
                                                 .submit(
                                                         new LogRecord.Staged(

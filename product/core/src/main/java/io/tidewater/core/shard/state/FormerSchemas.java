@@ -1,6 +1,7 @@
 package io.tidewater.core.shard.state;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.Outcome;
@@ -25,11 +26,18 @@ public final class FormerSchemas {
                         schemaId, _ -> table.history().replacedName(schemaId).map(this::refusalFor));
     }
 
-    /** Whether the same rows could have other digests in these two schemas. */
-    boolean differByADrop(int oneId, int otherId) {
-        return oneId != otherId
-                && Math.max(oneId, otherId) <= table.schemaId()
-                && table.history().dropsBetween(oneId, otherId);
+    /** Compares two hashes of rows. The same rows may have other hashes after a drop, and other low halves after a widening. */
+    Likeness compare(int oneId, long one, int otherId, long other) {
+        if (one == other || oneId == otherId) {
+            return one == other ? Likeness.SAME : Likeness.OTHER;
+        }
+        int later = Math.max(oneId, otherId);
+        if (later > table.schemaId() || table.history().dropsBetween(oneId, otherId)) {
+            return Likeness.UNKNOWN;
+        }
+        boolean widened =
+                table.schemas().get(later).widensAFloatOf(table.schemas().get(Math.min(oneId, otherId)));
+        return BatchDigest.differ(one, other, !widened) ? Likeness.OTHER : Likeness.UNKNOWN;
     }
 
     private Outcome.Refused refusalFor(String name) {

@@ -28,6 +28,12 @@ final class LiveStream {
     private long hashOfFirstRow;
     private long hashOfLastRow;
 
+    /** Kept by {@link RecentBatches}, which tells streams apart by it. */
+    long serial;
+
+    /** Its present writer has stored no row below this offset. A snapshot does not keep it. */
+    long openedAt;
+
     LiveStream(StreamEntry saved) {
         name = saved.name();
         writer = saved.writer();

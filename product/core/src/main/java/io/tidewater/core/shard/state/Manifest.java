@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ public final class Manifest implements LogState {
     private final Map<String, SavedNamespace> namespaces = new LinkedHashMap<>();
     private final Map<String, RuleChanges> ruleChanges = new HashMap<>();
     private final ActiveTablets active = new ActiveTablets();
+    private final RecentBatches recent = new RecentBatches();
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
@@ -317,9 +319,9 @@ public final class Manifest implements LogState {
                     return outOfTurn("a version", tablet);
                 }
                 if (commit != null) {
-                    tablet.transactions().take(Transactions.Attempt.of(commit), commit.rows(), writtenAtMillis);
+                    tablet.transactions().take(CommitAttempt.of(commit), commit.rows(), writtenAtMillis);
                     for (StagedBatch batch : commit.batches()) {
-                        tablet.staged().remove(batch);
+                        tablet.staged().commit(batch, writtenAtMillis, rationBytes());
                         garbage.addFile(batch.listKey());
                     }
                 }
@@ -342,15 +344,16 @@ public final class Manifest implements LogState {
             return new Outcome.Refused(ErrorCode.BUSY, "a part of " + home + " was committed or removed meanwhile");
         }
         return home.transactions()
-                .obstacleTo(Transactions.Attempt.of(commit), rationBytes())
+                .obstacleTo(CommitAttempt.of(commit), rationBytes(), home.formerSchemas())
                 .map(outcome -> outcome instanceof Outcome.Refused ? outcome : outOfTurn("a commit", home))
                 .orElse(null);
     }
 
     /** A second copy's upload is not committed, so its files are orphans. */
     private Outcome stage(LogRecord.Staged staged, Tablet home) {
-        if (home.staged().hasACopyOf(staged.batch())) {
-            return Outcome.DONE;
+        Optional<Outcome> settled = home.staged().settled(staged.batch(), home.formerSchemas());
+        if (settled.isPresent()) {
+            return settled.get();
         }
         if (home.staged().sizeBytes() >= rationBytes()) {
             return new Outcome.Refused(
@@ -365,9 +368,9 @@ public final class Manifest implements LogState {
     }
 
     private Outcome commit(LogRecord.Append small, int bytes, Tablet home, Runnable addRows) {
-        var attempt = Transactions.Attempt.of(small);
+        var attempt = CommitAttempt.of(small);
         return home.transactions()
-                .obstacleTo(attempt, rationBytes())
+                .obstacleTo(attempt, rationBytes(), home.formerSchemas())
                 .or(() -> home.formerSchemas().obstacleTo(small.schemaId()).filter(_ -> small.rows() > 0))
                 .orElseGet(() -> {
                     home.transactions().take(attempt, small.rows(), writtenAtMillis);
@@ -384,7 +387,7 @@ public final class Manifest implements LogState {
                     .take(append, tablet, rationBytes())
                     .orElseGet(() -> store(append, bytes, tablet, addRows));
         }
-        return switch (tablet.streams().append(append, rationBytes(), tablet.formerSchemas())) {
+        return switch (tablet.streams().append(append, rationBytes(), tablet.formerSchemas(), recent)) {
             case Streams.Refused refused -> refused.failure();
             case Streams.Duplicate duplicate -> new Outcome.Done(duplicate.unverified());
             case Streams.Fresh _ -> store(append, bytes, tablet, addRows);

@@ -1,19 +1,46 @@
 package io.tidewater.core.shard.state;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.transaction.Part;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.record.StagedBatch.Digest;
+import io.tidewater.core.format.snapshot.SavedTablet.CommittedBatch;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** The batches that are staged at a table's home. Each leaves by one record: a commit's, or one that makes garbage of it. */
+/**
+ * The batches that are staged at a table's home. Each leaves by one record: a commit's, or one that makes garbage of it. Committed
+ * ones are remembered for a while, or a late copy would bring its part back for a second commit.
+ */
 public final class StagedParts {
     /** Part of the format, since it decides which logged batches the ration refuses. */
     private static final int BATCH_BYTES = 400;
 
+    private static final int COMMITTED_BYTES = 100;
+    private static final int COMMITTED_AT_ANY_AGE = 64;
+    private static final int MOST_COMMITTED = 100_000;
+    private static final long REMEMBERED_MILLIS = Duration.ofHours(1).toMillis();
+
     private record Place(String part, int index) {
         static final Comparator<Place> ORDER = Comparator.comparing(Place::part).thenComparingInt(Place::index);
+
+        long fingerprint() {
+            return BatchDigest.chain(
+                    UUID.nameUUIDFromBytes(part.getBytes(StandardCharsets.UTF_8))
+                            .getMostSignificantBits(),
+                    index);
+        }
 
         static Place of(StagedBatch batch) {
             return new Place(batch.part(), batch.index());
@@ -22,8 +49,28 @@ public final class StagedParts {
 
     private final TreeMap<Place, StagedBatch> batches = new TreeMap<>(Place.ORDER);
 
+    private final LinkedHashMap<Long, CommittedBatch> committed = new LinkedHashMap<>();
+
     StagedParts(List<StagedBatch> saved) {
         saved.forEach(this::add);
+    }
+
+    /** Oldest first, or nothing if there are none. */
+    @Nullable
+    List<CommittedBatch> committed() {
+        return committed.isEmpty() ? null : List.copyOf(committed.values());
+    }
+
+    void remember(CommittedBatch batch) {
+        committed.putLast(batch.place(), batch);
+    }
+
+    long committedBytes() {
+        return (long) COMMITTED_BYTES * committed.size();
+    }
+
+    boolean wasCommitted(Part part) {
+        return committed.containsKey(new Place(part.id(), 0).fingerprint());
     }
 
     public List<StagedBatch> batches() {
@@ -50,9 +97,62 @@ public final class StagedParts {
         return (long) BATCH_BYTES * batches.size();
     }
 
-    /** Whether this or another copy of the batch is staged. Each copy has files of its own. */
-    boolean hasACopyOf(StagedBatch batch) {
-        return batches.containsKey(Place.of(batch));
+    OptionalInt schemaOfFirstCopy(String part, int index) {
+        StagedBatch first = batches.get(new Place(part, index));
+        Digest digest = first == null ? null : first.digest();
+        return digest == null ? OptionalInt.empty() : OptionalInt.of(digest.schemaId());
+    }
+
+    /** What a batch comes to if its place in its part is taken. Otherwise it may be staged. */
+    public Optional<Outcome> settled(LogRecord.Append batch, FormerSchemas schemas) {
+        return settled(new Place(batch.stream(), (int) batch.sequence()), batch.rows(), Digest.of(batch), schemas);
+    }
+
+    Optional<Outcome> settled(StagedBatch batch, FormerSchemas schemas) {
+        return settled(Place.of(batch), batch.rows(), batch.digest(), schemas);
+    }
+
+    private Optional<Outcome> settled(Place place, long rows, @Nullable Digest sent, FormerSchemas schemas) {
+        StagedBatch first = batches.get(place);
+        if (first == null) {
+            return Optional.ofNullable(committed.get(place.fingerprint()))
+                    .map(
+                            past -> sent != null && past.hash() == BatchDigest.chain(sent.hash(), rows)
+                                    ? Outcome.DONE
+                                    : new Outcome.Refused(
+                                            ErrorCode.COMMIT_FORGOTTEN,
+                                            "part " + place.part()
+                                                    + " is committed already, and may have had other rows than these. Nothing more was staged. Give each part a new id"));
+        }
+        Digest stored = first.digest();
+        Likeness likeness = rows != first.rows()
+                ? Likeness.OTHER
+                : sent == null || stored == null
+                        ? Likeness.UNKNOWN
+                        : schemas.compare(sent.schemaId(), sent.hash(), stored.schemaId(), stored.hash());
+        return Optional.of(
+                likeness == Likeness.OTHER
+                        ? new Outcome.Refused(
+                                ErrorCode.OFFSET_OVERLAP,
+                                "part " + place.part() + " already has other rows as batch " + place.index()
+                                        + ", so these were not staged. Give each part a new id, and each of its batches the next sequence")
+                        : new Outcome.Done(likeness == Likeness.UNKNOWN));
+    }
+
+    /** Only a batch with a digest shows that the cluster is at level 4, and so may be remembered. */
+    void commit(StagedBatch batch, long atMillis, long ration) {
+        remove(batch);
+        Digest digest = batch.digest();
+        if (digest != null) {
+            remember(new CommittedBatch(
+                    Place.of(batch).fingerprint(), BatchDigest.chain(digest.hash(), batch.rows()), atMillis));
+        }
+        while (committed.size() > COMMITTED_AT_ANY_AGE
+                && (committed.size() > MOST_COMMITTED
+                        || committedBytes() > ration
+                        || atMillis - committed.firstEntry().getValue().atMillis() > REMEMBERED_MILLIS)) {
+            committed.pollFirstEntry();
+        }
     }
 
     boolean has(StagedBatch batch) {
@@ -70,5 +170,6 @@ public final class StagedParts {
     /** See {@link Reconciler}. */
     void forgetAll() {
         batches.clear();
+        committed.clear();
     }
 }

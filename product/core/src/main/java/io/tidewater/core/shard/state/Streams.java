@@ -3,7 +3,6 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.Limits;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.LogRecord;
@@ -14,11 +13,14 @@ import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.format.snapshot.StreamEntry.FirstRow;
 import io.tidewater.core.format.snapshot.StreamEntry.LastBatch;
 import io.tidewater.core.format.snapshot.StreamEntry.Place;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +209,7 @@ public final class Streams {
                 old == null ? null : old.cursor(),
                 old == null ? null : old.lastBatch(),
                 old == null ? null : old.firstRow());
-        put(entry);
+        put(entry).openedAt = nextOffset;
         return new Outcome.Opened(stateOf(entry));
     }
 
@@ -250,8 +252,22 @@ public final class Streams {
         return Outcome.DONE;
     }
 
+    /** If this batch lies at used offsets, the schema of the stored batch that it can best be compared with. */
+    OptionalInt schemaOfFirstCopy(String stream, long offset) {
+        LiveStream live = appendedTo(stream);
+        if (live == null || offset >= live.nextOffset()) {
+            return OptionalInt.empty();
+        }
+        FirstRow first = live.entry().firstRow();
+        LastBatch last = live.entry().lastBatch();
+        if (offset == 0 && first != null) {
+            return OptionalInt.of(first.schemaId());
+        }
+        return last == null ? OptionalInt.empty() : OptionalInt.of(last.schemaId());
+    }
+
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
-    Verdict append(LogRecord.Append append, long ration, FormerSchemas schemas) {
+    Verdict append(LogRecord.Append append, long ration, FormerSchemas schemas, RecentBatches recent) {
         LiveStream entry = appendedTo(append.stream());
         if (entry == null) {
             return new Refused(
@@ -267,12 +283,12 @@ public final class Streams {
         }
         if (append.rows() > 0 && append.offset() < entry.nextOffset()) {
             return end <= entry.nextOffset()
-                    ? repeated(append, entry, schemas)
+                    ? repeated(append, entry, schemas, recent)
                     : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
         }
         var place = new Place(end, append.rows() == 0 ? append.sequence() : 0);
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
-            return new Duplicate(false);
+            return new Duplicate(!hasCursorOf(append, entry.entry()) && !recent.include(entry, append));
         }
         Optional<Outcome.Refused> outdated = schemas.obstacleTo(append.schemaId());
         if (outdated.isPresent() && append.rows() > 0) {
@@ -285,19 +301,29 @@ public final class Streams {
         }
         entryBytes += growth;
         entry.take(append, place);
+        recent.add(entry, append);
         return new Fresh();
     }
 
-    /** A batch that lies wholly below the next offset is a repeat, unless its rows are proven to be others. Only the last can be proven the same. */
-    private static Verdict repeated(LogRecord.Append append, LiveStream stream, FormerSchemas schemas) {
+    /**
+     * Judges a batch that lies wholly below the next offset. A library numbers its own batches, so its token and offset are proof
+     * enough: it takes an unverified duplicate for stored, and the HTTP routes do not.
+     */
+    private static Verdict repeated(
+            LogRecord.Append append, LiveStream stream, FormerSchemas schemas, RecentBatches recent) {
         StreamEntry entry = stream.entry();
-        if (!contradicts(append, entry, schemas)) {
-            LastBatch last = entry.lastBatch();
-            return new Duplicate(last == null
-                    || append.digest() == null
-                    || append.schemaId() != last.schemaId()
-                    || append.rows() != last.rows()
-                    || append.offset() + append.rows() != entry.nextOffset());
+        Likeness likeness = recent.include(stream, append) ? Likeness.SAME : likenessOf(append, entry, schemas);
+        if (likeness == Likeness.UNKNOWN && append.offset() < stream.openedAt) {
+            return new Refused(refuse(
+                    ErrorCode.COMMIT_FORGOTTEN,
+                    append,
+                    entry.name(),
+                    "has an earlier writer's rows from offset " + append.offset()
+                            + ", and cannot tell whether they are these. Nothing more was stored. Send new rows at offset "
+                            + entry.nextOffset()));
+        }
+        if (likeness != Likeness.OTHER) {
+            return new Duplicate(likeness == Likeness.UNKNOWN);
         }
         return new Refused(refuse(
                 ErrorCode.OFFSET_OVERLAP,
@@ -309,28 +335,34 @@ public final class Streams {
     }
 
     /** A repeat may be cut or joined differently, so only hashes that cover the very same offsets are compared. */
-    private static boolean contradicts(LogRecord.Append append, StreamEntry entry, FormerSchemas schemas) {
+    private static Likeness likenessOf(LogRecord.Append append, StreamEntry entry, FormerSchemas schemas) {
+        SavedDigest digest = append.digest();
+        Map<Range, Long> sent = digest == null ? Map.of() : hashesOf(digest, append.offset(), append.rows());
+        var compared = new HashMap<Range, Likeness>();
+        ObjIntConsumer<Map<Range, Long>> compare = (stored, schemaId) -> stored.forEach((range, hash) -> {
+            Long own = sent.get(range);
+            if (own != null) {
+                compared.put(range, schemas.compare(append.schemaId(), own, schemaId, hash));
+            }
+        });
         FirstRow first = entry.firstRow();
+        if (first != null) {
+            compare.accept(Map.of(new Range(0, 1), first.hash()), first.schemaId());
+        }
         LastBatch last = entry.lastBatch();
-        return (first != null && contradicts(append, Map.of(new Range(0, 1), first.hash()), first.schemaId(), schemas))
-                || (last != null
-                        && contradicts(
-                                append,
-                                hashesOf(last.digest(), entry.nextOffset() - last.rows(), last.rows()),
-                                last.schemaId(),
-                                schemas));
+        if (last != null) {
+            compare.accept(hashesOf(last.digest(), entry.nextOffset() - last.rows(), last.rows()), last.schemaId());
+        }
+        if (compared.containsValue(Likeness.OTHER)) {
+            return Likeness.OTHER;
+        }
+        return hasCursorOf(append, entry)
+                ? compared.getOrDefault(new Range(append.offset(), append.rows()), Likeness.UNKNOWN)
+                : Likeness.UNKNOWN;
     }
 
-    private static boolean contradicts(
-            LogRecord.Append append, Map<Range, Long> stored, int schemaId, FormerSchemas schemas) {
-        SavedDigest sent = append.digest();
-        if (sent == null || schemas.differByADrop(schemaId, append.schemaId())) {
-            return false;
-        }
-        boolean sameSchema = schemaId == append.schemaId();
-        return hashesOf(sent, append.offset(), append.rows()).entrySet().stream()
-                .anyMatch(hash -> BatchDigest.differ(
-                        hash.getValue(), stored.getOrDefault(hash.getKey(), hash.getValue()), sameSchema));
+    private static boolean hasCursorOf(LogRecord.Append append, StreamEntry entry) {
+        return append.cursor() == null || Objects.equals(append.cursor(), entry.cursor());
     }
 
     private static Map<Range, Long> hashesOf(SavedDigest digest, long offset, int rows) {
@@ -365,10 +397,13 @@ public final class Streams {
         return entries.values().stream().map(LiveStream::entry);
     }
 
-    private void put(StreamEntry entry) {
-        LiveStream old = entries.put(entry.name(), new LiveStream(entry));
+    private LiveStream put(StreamEntry entry) {
+        var live = new LiveStream(entry);
+        LiveStream old = entries.put(entry.name(), live);
+        live.serial = old == null ? 0 : old.serial;
         entryBytes += sizeOf(entry) - (old == null ? 0 : sizeOf(old.entry()));
         forgetLast();
+        return live;
     }
 
     private static StreamState stateOf(StreamEntry entry) {

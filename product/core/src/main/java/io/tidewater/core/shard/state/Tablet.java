@@ -4,6 +4,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableRules;
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
@@ -19,6 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's part of one shard. Tablets compare by identity, so a table made again under its name is another. */
@@ -115,6 +118,7 @@ public final class Tablet {
                 saved.cuts(),
                 saved.home() == null ? null : Home.restore(saved.home()));
         tablet.lastWriteMillis = Objects.requireNonNullElse(saved.lastWriteMillis(), 0L);
+        Stream.ofNullable(saved.committed()).flatMap(List::stream).forEach(tablet.staged::remember);
         if (saved.ticketBase() != null) {
             tablet.renumber(new GenerationNumbering(saved.ticketBase()));
         }
@@ -142,6 +146,7 @@ public final class Tablet {
                 keys.entries(),
                 transactions.entries(),
                 staged.batches(),
+                staged.committed(),
                 generations.retiredThrough(),
                 generations.merges().stream().map(SavedMerge::of).toList(),
                 generations.unmerged().stream().map(SavedGeneration::of).toList(),
@@ -194,9 +199,23 @@ public final class Tablet {
         return staged;
     }
 
+    /** If the append's place is taken, the schema in which it can be compared with what is there. A post's own node sees to that. */
+    public OptionalInt schemaOfFirstCopy(Call.Append append) {
+        return switch (append.purpose()) {
+            case null -> streams.schemaOfFirstCopy(append.stream(), append.offset());
+            case COMMIT -> transactions.schemaOfFirstCopy(append);
+            case PART -> staged.schemaOfFirstCopy(append.stream(), (int) append.sequence());
+            case POST -> OptionalInt.empty();
+        };
+    }
+
     /** About how much memory it keeps for its writers, besides rows. */
     long writerBytes() {
-        return streams.sizeBytes() + keys.sizeBytes() + transactions.sizeBytes() + staged.sizeBytes();
+        return streams.sizeBytes()
+                + keys.sizeBytes()
+                + transactions.sizeBytes()
+                + staged.sizeBytes()
+                + staged.committedBytes();
     }
 
     public Generations generations() {

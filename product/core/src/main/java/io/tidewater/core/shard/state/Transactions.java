@@ -3,25 +3,21 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.transaction.Part;
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
-import io.tidewater.core.format.record.SavedDigest;
-import io.tidewater.core.format.record.StagedBatch;
-import io.tidewater.core.format.record.StagedCommit;
+import io.tidewater.core.format.snapshot.CommitContents;
 import io.tidewater.core.format.snapshot.SavedTransaction;
-import io.tidewater.core.format.snapshot.SavedTransaction.CommitDigest;
 import io.tidewater.core.format.snapshot.SavedTransaction.PastCommitter;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table's transaction names, and the checks that make each commit count once, and only for the name's holder (rule R16). */
@@ -29,44 +25,11 @@ public final class Transactions {
     // These are part of the format, since they decide what logged records come to.
     private static final int ENTRY_BYTES = 400;
     private static final int COMMITTER_BYTES = 80;
+    private static final int CONTENTS_BYTES = 64;
     private static final int CURSOR_STEP = 256;
     private static final int COMMITTERS_AT_ANY_AGE = 8;
     private static final int MOST_COMMITTERS = 128;
     private static final long REMEMBERED_MILLIS = Duration.ofHours(1).toMillis();
-
-    /** What identifies a commit, of either kind. */
-    public record Attempt(
-            String name, long token, long number, @Nullable String cursor, CommitDigest digest) {
-        static Attempt of(LogRecord.Append small) {
-            SavedDigest rows = small.digest();
-            return new Attempt(
-                    small.stream(),
-                    small.token(),
-                    small.sequence(),
-                    small.cursor(),
-                    rows == null ? CommitDigest.of(List.of(), null) : new CommitDigest(small.schemaId(), rows.all()));
-        }
-
-        static Attempt of(StagedCommit staged) {
-            var parts = new ArrayList<Part>();
-            staged.batches().stream()
-                    .collect(Collectors.groupingBy(StagedBatch::part))
-                    .forEach((id, batches) -> parts.add(new Part(id, batches.size())));
-            return new Attempt(
-                    staged.name(),
-                    staged.token(),
-                    staged.number(),
-                    staged.cursor(),
-                    CommitDigest.of(parts, staged.replaces()));
-        }
-
-        long cursorHash() {
-            return cursor == null
-                    ? 0
-                    : UUID.nameUUIDFromBytes(cursor.getBytes(StandardCharsets.UTF_8))
-                            .getMostSignificantBits();
-        }
-    }
 
     private final TableName table;
     private final TreeMap<String, SavedTransaction> entries = new TreeMap<>();
@@ -86,23 +49,31 @@ public final class Transactions {
         return Objects.requireNonNullElseGet(entries.get(name), () -> SavedTransaction.unused(name));
     }
 
+    /** If an earlier copy of this commit may be stored, the schema in which it most likely is. */
+    OptionalInt schemaOfFirstCopy(Call.Append commit) {
+        SavedTransaction entry = named(commit.stream());
+        for (PastCommitter past : entry.committers()) {
+            if (past.token() == commit.token() && past.number() >= commit.sequence()) {
+                return OptionalInt.of(
+                        past.digest().namesParts()
+                                ? commit.schemaId()
+                                : past.digest().schemaId());
+            }
+        }
+        return commit.sequence() <= entry.forgottenThrough() ? OptionalInt.of(commit.schemaId()) : OptionalInt.empty();
+    }
+
     /** Nothing if the commit may go ahead. Otherwise what it has come to: an earlier copy is stored, or none can be. */
-    public Optional<Outcome> settled(Attempt commit) {
+    public Optional<Outcome> settled(CommitAttempt commit, FormerSchemas schemas) {
         SavedTransaction entry = entries.get(commit.name());
         if (entry == null) {
             return Optional.of(refuse(ErrorCode.NO_SUCH_TRANSACTION, commit.name(), "was deleted or never opened"));
         }
         // Before the token, since the holder may have been fenced after its commit and before the reply reached it.
-        if (entry.committers().stream()
-                .anyMatch(past -> past.token() == commit.token() && past.number() == commit.number())) {
-            return Optional.of(
-                    contradicts(commit, entry)
-                            ? refuse(
-                                    ErrorCode.COMMIT_CONFLICT,
-                                    commit.name(),
-                                    "already has other rows or another cursor as commit " + commit.number()
-                                            + ", so these were not stored. Each commit takes the handle or number that follows the last")
-                            : Outcome.DONE);
+        for (PastCommitter past : entry.committers()) {
+            if (past.token() == commit.token() && past.number() == commit.number()) {
+                return Optional.of(answer(commit, commit.likenessTo(past, entry, schemas)));
+            }
         }
         // That number is stored, but not what it held. Success would drop the rows of a caller that reuses a handle.
         if (entry.committers().stream()
@@ -184,8 +155,8 @@ public final class Transactions {
     }
 
     /** Like {@link #settled}, for the commit's record, which must also be within the ration. */
-    Optional<Outcome> obstacleTo(Attempt commit, long ration) {
-        return settled(commit)
+    Optional<Outcome> obstacleTo(CommitAttempt commit, long ration, FormerSchemas schemas) {
+        return settled(commit, schemas)
                 .or(() -> sizeBytes >= ration
                                 && cursorBytes(commit.cursor())
                                         > cursorBytes(named(commit.name()).cursor())
@@ -194,7 +165,7 @@ public final class Transactions {
     }
 
     /** Takes a commit that has no {@link #obstacleTo obstacle}. */
-    void take(Attempt commit, long rows, long atMillis) {
+    void take(CommitAttempt commit, long rows, long atMillis) {
         SavedTransaction old = named(commit.name());
         var committers = new ArrayList<>(old.committers());
         committers.removeIf(past -> past.token() == commit.token());
@@ -206,6 +177,11 @@ public final class Transactions {
                         && atMillis - committers.getFirst().atMillis() > REMEMBERED_MILLIS)) {
             forgottenThrough = committers.removeFirst().number();
         }
+        List<CommitContents> contents = committers.stream()
+                .filter(past -> past.digest().namesParts())
+                .flatMap(past -> Stream.ofNullable(
+                        past.token() == commit.token() ? commit.contents() : old.contentsOf(past.number())))
+                .toList();
         put(new SavedTransaction(
                 old.name(),
                 old.token(),
@@ -214,7 +190,8 @@ public final class Transactions {
                 commit.cursor() == null ? old.cursor() : commit.cursor(),
                 List.copyOf(committers),
                 forgottenThrough,
-                false));
+                false,
+                contents));
     }
 
     /** See {@link Reconciler}. */
@@ -222,11 +199,22 @@ public final class Transactions {
         entries().stream().map(change).forEach(this::put);
     }
 
-    private static boolean contradicts(Attempt repeat, SavedTransaction entry) {
-        return entry.committers().stream()
-                .filter(past -> past.number() == repeat.number())
-                .anyMatch(past -> repeat.digest().differsFrom(past.digest())
-                        || (repeat.cursor() != null && repeat.cursorHash() != past.cursorHash()));
+    private Outcome answer(CommitAttempt repeat, Likeness likeness) {
+        return switch (likeness) {
+            case SAME -> Outcome.DONE;
+            case OTHER ->
+                refuse(
+                        ErrorCode.COMMIT_CONFLICT,
+                        repeat.name(),
+                        "already has other rows or another cursor as commit " + repeat.number()
+                                + ", so these were not stored. Each commit takes the handle or number that follows the last");
+            case UNKNOWN ->
+                refuse(
+                        ErrorCode.COMMIT_FORGOTTEN,
+                        repeat.name(),
+                        "already has commit " + repeat.number()
+                                + " by this holder, and cannot tell whether it had these rows. Nothing more was stored. Open it again, and go by its cursor");
+        };
     }
 
     private void put(SavedTransaction entry) {
@@ -235,10 +223,12 @@ public final class Transactions {
     }
 
     private static long sizeOf(SavedTransaction entry) {
+        List<CommitContents> contents = entry.contents();
         return ENTRY_BYTES
                 + entry.name().length()
                 + cursorBytes(entry.cursor())
-                + (long) COMMITTER_BYTES * entry.committers().size();
+                + (long) COMMITTER_BYTES * entry.committers().size()
+                + (contents == null ? 0 : (long) CONTENTS_BYTES * contents.size());
     }
 
     /** In steps, so that a cursor that gains a digit is hardly ever refused for it. */

@@ -1,6 +1,7 @@
 package io.tidewater.core.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
@@ -25,7 +26,10 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a home's log makes of transactions' records. The state passes through a snapshot after each. */
 class TransactionsTest {
@@ -168,6 +172,36 @@ class TransactionsTest {
     }
 
     @Test
+    void aCommittedBatchIsNotStagedAgainWithinTheHour() {
+        assertThat(isStagedAgainAfterManyCommitsAnd(Duration.ofMinutes(59))).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A staging call carries no date", withExceptions = MultipleFailuresError.class)
+    void aCommittedBatchIsNeverStagedAgain() {
+        boolean staged = isStagedAgainAfterManyCommitsAnd(Duration.ofHours(2));
+
+        assertSoftly(fault -> fault.assertThat(staged).isFalse());
+    }
+
+    private boolean isStagedAgainAfterManyCommitsAnd(Duration delay) {
+        List<StagedBatch> batches = IntStream.range(0, 100)
+                .mapToObj(n -> new StagedBatch("part" + n, 0, 0, "list" + n, 5, 0, new StagedBatch.Digest(0, n)))
+                .toList();
+        for (int n = 0; n < batches.size(); n++) {
+            log(new LogRecord.Staged(HOME, batches.get(n), n + 1, 40));
+            var commit = new StagedCommit("job", 1, n + 1, null, List.of(batches.get(n)), null);
+            var next = SavedBase.of(new BaseTable("v" + (n + 1), null, null, false));
+            assertThat(log(new LogRecord.Published(
+                            HOME, "v" + n, next, List.of(), null, List.of(), List.of(), commit, null, null)))
+                    .isEqualTo(Outcome.DONE);
+            nowMillis = delay.toMillis();
+        }
+        log(new LogRecord.Staged(HOME, batches.getFirst(), 101, 40));
+        return !home().staged().isEmpty();
+    }
+
+    @Test
     void theRationStopsGrowthAndNotTheNextRunOfAJob() {
         log(new LogRecord.Staged(HOME, batch(0, "first"), 1, 40));
         log(new LogRecord.Ration(100L));
@@ -231,7 +265,7 @@ class TransactionsTest {
     }
 
     private static StagedBatch batch(int index, String listKey) {
-        return new StagedBatch("part", index, 0, listKey, 5, 0);
+        return new StagedBatch("part", index, 0, listKey, 5, 0, new StagedBatch.Digest(0, 7));
     }
 
     private void hold(long token) {

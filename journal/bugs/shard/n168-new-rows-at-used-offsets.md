@@ -1,0 +1,11 @@
+# New rows at a stream's used offsets were acknowledged and dropped
+
+**Found by** an independent model-run test of repeats (N168), after a dropped column and after `restore --table`. The middle of a stream (K101) and the drop (K183) were known.
+
+**Cause.** A batch below the next offset counted as a repeat unless a hash proved otherwise. The reply said `unverified`, with status 200.
+
+**Fix.** See [the rule for repeats](../../decisions/shard/one-rule-for-repeats.md). Over HTTP a batch is acknowledged only on proof. On a connection, one without proof is refused if it lies below the offset at which its writer opened the stream.
+
+**Test.** `RepeatsTest`.
+
+**Left.** On a connection, other batches without proof are still acknowledged as `unverified`, and so are all once a snapshot has lost the opening offset. `LongLifeTest` has that as an expected failure. A restored table has no hashes, so it answers `commit_forgotten` and not `offset_overlap`. A node of 0.3.0 that forwards a request still passes `unverified` on with 200.
