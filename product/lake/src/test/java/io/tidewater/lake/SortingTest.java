@@ -8,9 +8,12 @@ import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.lake.merge.RowSorter;
 import io.tidewater.lake.scan.Handover;
+import io.tidewater.lake.stamp.Stamps;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -49,6 +52,24 @@ class SortingTest {
                 .isEqualTo(LongStream.range(ROWS_A_COMMIT, nextId).toArray());
         assertThat(groupsFor("id >= 0")).isGreaterThan(10);
         assertThat(groupsFor("origin = 7")).isOne();
+    }
+
+    /** A merge decodes a row of every run at once, however well they compress. */
+    @Test
+    void aSorterIsFullOnceItHoldsAFewVeryLargeRows() {
+        table.change(new DefinitionChange.SortBy(List.of("origin")));
+        var stamps = new Stamps.Builder();
+        stamps.add(1, 5);
+        var sorter = new RowSorter(table.definition.rules().sorting(), table.schema(), stamps.build());
+        RowBatch large = Rows.of(table.schema(), 1, _ -> List.of(1L, 1, "x".repeat(17 << 20)));
+
+        sorter.add(List.of(large).iterator());
+        assertThat(sorter.isFull()).isFalse();
+        sorter.add(Collections.nCopies(4, large).iterator());
+        assertThat(sorter.isFull()).isTrue();
+
+        var _ = sorter.drain();
+        assertThat(sorter.isFull()).isFalse();
     }
 
     @Test

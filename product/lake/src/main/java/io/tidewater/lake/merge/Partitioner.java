@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.IcebergValues;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Sorts a batch's rows into partitions by their positions. */
 final class Partitioner {
     private static final long MICROS_PER_HOUR = 3600 * Times.MICROS_PER_SECOND;
+
+    /** In characters or bytes. The log and manifests repeat a file's partition, and are held in memory. */
+    private static final int LONGEST_VALUE = 16 << 10;
 
     /** @param byPeriod whether it gives a timestamp's hour, day, month or year */
     private record Source(
@@ -128,7 +132,12 @@ final class Partitioner {
                 || source.transform.apply(least).equals(source.transform.apply(greatest));
     }
 
-    /** Empty for a row of one of the {@link DisputedPartitions}. */
+    private static boolean isTooLong(Object value) {
+        return (value instanceof CharSequence text && text.length() > LONGEST_VALUE)
+                || (value instanceof ByteBuffer bytes && bytes.remaining() > LONGEST_VALUE);
+    }
+
+    /** Empty for a row of one of the {@link DisputedPartitions}, or with a value that is too long. */
     private List<@Nullable Object> partitionOf(RowBatch batch, int row) {
         @Nullable Object[] values = new Object[sources.size()];
         for (int i = 0; i < values.length; i++) {
@@ -136,7 +145,7 @@ final class Partitioner {
             Object value = IcebergValues.get(batch.schema().field(column).type(), batch.column(column), row);
             if (value != null) {
                 Object transformed = sources.get(i).transform.apply(value);
-                if (sources.get(i).isDisputed.test(value, transformed)) {
+                if (isTooLong(transformed) || sources.get(i).isDisputed.test(value, transformed)) {
                     return List.of();
                 }
                 values[i] = transformed;

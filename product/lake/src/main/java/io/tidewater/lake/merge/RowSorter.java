@@ -38,6 +38,9 @@ public final class RowSorter {
     private static final int MOST_RUNS = 128;
     private static final long MOST_RUN_BYTES = 128 << 20;
 
+    /** A head is at least one row, so large rows swell it. This bounds what they add to all the heads together. */
+    private static final long MOST_SWELLING_BYTES = 64 << 20;
+
     /** No table's column can have its id or its name. */
     private static final Field STAMP = new Field(Integer.MAX_VALUE, "_pos", Type.LONG, true);
 
@@ -53,6 +56,7 @@ public final class RowSorter {
     private final List<Head> runs = new ArrayList<>();
     private long windowBytes;
     private long runBytes;
+    private long swellingBytes;
 
     /** It takes rows that have these stamps. A key that the schema lacks is null in all of them. */
     public RowSorter(Sorting sorting, Schema schema, Stamps stamps) {
@@ -85,7 +89,7 @@ public final class RowSorter {
 
     /** Whether it must be drained before it takes more. The rows then come as several sorted stretches. */
     public boolean isFull() {
-        return runs.size() >= MOST_RUNS || runBytes >= MOST_RUN_BYTES;
+        return runs.size() >= MOST_RUNS || runBytes >= MOST_RUN_BYTES || swellingBytes >= MOST_SWELLING_BYTES;
     }
 
     /** Gives up the rows so far. The iterator does the merging. */
@@ -94,6 +98,7 @@ public final class RowSorter {
         heads.add(new Head(takeWindow()));
         runs.clear();
         runBytes = 0;
+        swellingBytes = 0;
         Iterator<List<RowBatch>> steps = Stream.generate(() -> nextOf(heads))
                 .takeWhile(some -> !some.isEmpty())
                 .iterator();
@@ -108,9 +113,12 @@ public final class RowSorter {
         long rows = window.stream().mapToLong(RowBatch::rowCount).sum();
         var bytes = new ByteArrayOutputStream();
         var writer = new ParquetWriter(stamped, bytes).withGroupsOf(rows * HEAD_BYTES / windowBytes);
+        long largestHead = HEAD_BYTES;
         try {
             for (Iterator<RowBatch> each = takeWindow(); each.hasNext(); ) {
-                writer.write(each.next());
+                RowBatch head = each.next();
+                largestHead = Math.max(largestHead, head.sizeBytes());
+                writer.write(head);
             }
             writer.finish();
         } catch (IOException e) {
@@ -118,6 +126,7 @@ public final class RowSorter {
         }
         byte[] run = bytes.toByteArray();
         runBytes += run.length;
+        swellingBytes += largestHead - HEAD_BYTES;
         runs.add(new Head(Iterators.map(
                 ParquetReader.ofDataFile("a sorted run", rows, run).batches(stamped, run),
                 batch -> batch.project(stamped))));
