@@ -27,7 +27,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
@@ -295,11 +297,45 @@ class RemovalTest {
 
     @Test
     void aFilterThatWasCutShortFollowsARenameToo() {
-        var replacements = Replacements.in(Map.of()).with(2, "id in (" + "1, ".repeat(1_000) + "2)", 0);
+        var replacements = Replacements.in(Map.of()).with(2, "id in (" + "1, ".repeat(3_000) + "2)", 0);
         table.change(new DefinitionChange.RenameColumn("id", "the key"));
 
         assertThatThrownBy(() -> replacements.requireNoneAfter(1, table.definition))
                 .hasMessageContainingAll("`\"the key\" in (1, 1", "...`");
+    }
+
+    @Test
+    void aFollowerIsToldThatAFilterWasCutShort() {
+        var replacements = Replacements.in(Map.of()).with(2, "id in (" + "1, ".repeat(3_000) + "2)", 0);
+
+        assertThatThrownBy(() -> replacements.requireNoneAfter(1, table.definition))
+                .hasMessageContaining("no longer kept");
+    }
+
+    @Test
+    void aLongFilterCanBeStoppedInsideARowGroup() {
+        table.append(rows(60_000));
+        String keys = IntStream.range(0, 2_000)
+                .mapToObj(id -> "(id = " + id + " and amount = " + (id + 1) % 7 + ")")
+                .collect(Collectors.joining(" or "));
+        var impatient = new Lake.Sink() {
+            private int steps;
+
+            @Override
+            public CompletableFuture<Void> store(List<Lake.Upload> objects) {
+                return Futures.done();
+            }
+
+            @Override
+            public CompletableFuture<Void> giveWay() {
+                return ++steps < 8 ? Futures.done() : Futures.failed(new IllegalStateException("given up"));
+            }
+        };
+        var removal = Removal.of(Filter.parse(keys, table.schema()));
+
+        assertThatThrownBy(() -> Futures.await(table.lake.sift(
+                        table.definition, table.base, removal, true, table.nextPrefix(), table.nowMillis, impatient)))
+                .hasMessageContaining("given up");
     }
 
     private void commitEachMinute(int commits) {

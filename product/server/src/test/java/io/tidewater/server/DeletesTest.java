@@ -173,6 +173,54 @@ class DeletesTest {
         assertThat(node.count("gone.renamed")).isEqualTo(1);
     }
 
+    @Test
+    void aReplacementFollowsItsColumnThroughARename() {
+        node.createTable("gone.followed_name", 1);
+        node.append("gone.followed_name", "site", 0, 10);
+        try (var out = tidewater.transaction("gone.followed_name", "job")) {
+            out.append(rows(0, 2));
+            tidewater.renameColumn("gone.followed_name", "id", "key");
+
+            out.commit(null, List.of(), "id < 5");
+        }
+        assertThat(node.count("gone.followed_name")).isEqualTo(7);
+    }
+
+    @Test
+    void aReplacementWithRowsConflictsIfItsColumnWasDropped() {
+        tidewater.createTable("gone.moved", "id long, other long");
+        try (var out = tidewater.transaction("gone.moved", "job")) {
+            out.append(rows(0, 2));
+            tidewater.dropColumn("gone.moved", "id");
+
+            assertThatThrownBy(() -> out.commit(null, List.of(), "id < 5"))
+                    .extracting("code")
+                    .isEqualTo(ErrorCode.SCHEMA_CONFLICT);
+        }
+        assertThat(node.count("gone.moved")).isZero();
+    }
+
+    @Test
+    void aFollowerIsToldThirtyTwoLongFiltersInFull() {
+        node.createTable("gone.often", 1);
+        node.append("gone.often", "site", 0, 1);
+        ScanRequest since =
+                ScanRequest.all().withSince(tidewater.checkpoint("gone.often").position());
+        String[] filters = LongStream.rangeClosed(1, 32)
+                .mapToObj(last -> "id in (" + "1000000, ".repeat(400) + last + ")")
+                .toArray(String[]::new);
+        try (var out = tidewater.transaction("gone.often", "job")) {
+            for (String filter : filters) {
+                out.commit(null, List.of(), filter);
+            }
+        }
+        Receipt after = tidewater.checkpoint("gone.often");
+
+        assertThatThrownBy(() -> tidewater.scan(after, since).readAll())
+                .hasMessageContainingAll(filters)
+                .hasMessageNotContaining("no longer kept");
+    }
+
     private static List<Map<String, Long>> rows(long from, long to) {
         return LongStream.range(from, to).mapToObj(id -> Map.of("id", id)).toList();
     }

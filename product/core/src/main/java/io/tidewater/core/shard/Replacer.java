@@ -3,6 +3,8 @@ package io.tidewater.core.shard;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -59,10 +61,11 @@ final class Replacer {
         return Futures.done()
                 .thenRun(() -> requireRight(home, call))
                 .thenCompose(_ -> context.resume(Futures.supplyAsync(
-                        () -> Filter.parse(where, table.schemas().get(namesOf(call, table))),
+                        () -> parse(where, table.schemas().get(namesOf(call, table)), table.schema()),
                         context.env().background())))
                 .thenCompose(filter -> {
                     var replacement = new TableChange.Replacement(where, namesOf(call, table), Removal.of(filter));
+                    replacement.removal().requireColumnsOf(table);
                     Supplier<CompletableFuture<Void>> swap = () -> Futures.done()
                             .thenRun(() -> requireRight(home, call))
                             .thenCompose(_ -> publisher.publish(home, commit, replacement));
@@ -73,6 +76,22 @@ final class Replacer {
                                     maintainer.run(home, RemovalJob.before(swap, replacement.removal(), possible)));
                 })
                 .thenAccept(_ -> {});
+    }
+
+    /** The filter follows its columns through renames, as the holder's rows do. After any other change it is a conflict. */
+    private static Filter parse(String where, Schema then, Schema now) {
+        Filter meant = Filter.parse(where, then);
+        boolean follows = !then.equals(now) && meant.fields().stream().allMatch(column -> isAtMostRenamed(column, now));
+        return follows ? Filter.parse(Filter.renamed(where, then, now), now) : meant;
+    }
+
+    private static boolean isAtMostRenamed(Field column, Schema now) {
+        return now.findField(column.id())
+                        .filter(same -> same.type().equals(column.type()))
+                        .isPresent()
+                && now.fields().stream()
+                        .noneMatch(other ->
+                                other.id() != column.id() && other.name().equalsIgnoreCase(column.name()));
     }
 
     /** A column that has since taken a name from the filter is not the one that the holder means. */

@@ -42,7 +42,7 @@ public final class RemovalJob {
      * Each round drops what it has split.
      *
      * @param removal is asked as each round begins
-     * @param wanted is asked then too, and before the round is published
+     * @param wanted is asked then too, between its steps, and before it is published
      * @param cut counts the rows, if there is one
      */
     public static RemovalJob stepwise(Supplier<Removal> removal, BooleanSupplier wanted, @Nullable String cut) {

@@ -156,6 +156,10 @@ final class Remover {
                             });
                 })
                 .exceptionally(failure -> {
+                    if (!job.wanted.getAsBoolean()) {
+                        job.outcome.cancel(false);
+                        return null;
+                    }
                     TidewaterException cause = TidewaterException.from(failure);
                     // A version can be replaced and deleted while it is read, so damage counts only if the next round
                     // meets it too.
@@ -194,12 +198,14 @@ final class Remover {
     /** Low priority on its threads is not enough, since a round's reads and uploads share the store's with a burst. */
     private final class Yielding implements Lake.Sink {
         private final Workers.Worker worker;
+        private final RemovalJob job;
         private final Due due;
         private long looksLeft;
         private CompletableFuture<Void> calm = Futures.done();
 
         Yielding(Workers.Worker worker, RemovalJob job) {
             this.worker = worker;
+            this.job = job;
             this.due = worker.due();
             this.looksLeft = job.drops() ? LONGEST_WAY_GIVEN.dividedBy(LOOK_AGAIN) : 0;
         }
@@ -214,6 +220,10 @@ final class Remover {
             return Futures.done()
                     .thenComposeAsync(
                             _ -> {
+                                if (!job.wanted.getAsBoolean()) {
+                                    throw new TidewaterException(
+                                            ErrorCode.UNAVAILABLE, "the removal is no longer wanted");
+                                }
                                 calm = calm.isDone() ? untilCalm() : calm;
                                 if (!calm.isDone()) {
                                     worker.lendUntil(calm);

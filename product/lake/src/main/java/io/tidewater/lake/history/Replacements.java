@@ -21,7 +21,13 @@ import java.util.Map;
  */
 public record Replacements(List<Entry> newest, long forgottenThrough) {
     private static final String PROPERTY = "tidewater.replacements";
-    private static final int MOST_CHARACTERS = 2_000;
+
+    /** Of one filter. Every later commit writes them all again. */
+    private static final int MOST_CHARACTERS = 8_000;
+
+    /** No whole filter ends so. */
+    private static final String CUT = "...";
+
     private static final int MOST_ENTRIES = 32;
 
     /** One replacement, and the stamp of the rows that it added. The filter has the names of that schema. */
@@ -37,17 +43,12 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
     public Replacements with(long sequence, String where, int schemaId) {
         String kept = where.codePointCount(0, where.length()) <= MOST_CHARACTERS
                 ? where
-                : where.substring(0, where.offsetByCodePoints(0, MOST_CHARACTERS)) + "...";
+                : where.substring(0, where.offsetByCodePoints(0, MOST_CHARACTERS)) + CUT;
         var entries = new ArrayList<>(newest);
         entries.removeIf(entry -> entry.where.equals(kept) && entry.schemaId == schemaId);
         entries.add(new Entry(sequence, kept, schemaId));
         long forgotten = forgottenThrough;
-        while (entries.size() > MOST_ENTRIES
-                || (entries.size() > 1
-                        && entries.stream()
-                                        .mapToInt(entry -> entry.where.length())
-                                        .sum()
-                                > MOST_CHARACTERS)) {
+        while (entries.size() > MOST_ENTRIES) {
             forgotten = entries.removeFirst().sequence;
         }
         return new Replacements(List.copyOf(entries), forgotten);
@@ -69,11 +70,13 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
                 .distinct()
                 .toList();
         if (!filters.isEmpty()) {
+            boolean incomplete = forgottenThrough > since
+                    || newest.stream().anyMatch(entry -> entry.sequence > since && entry.where.endsWith(CUT));
             throw new TidewaterException(
                     ErrorCode.ROWS_REPLACED,
                     "since that position, commits have replaced the rows of " + table.name() + " where "
                             + String.join(", and where ", filters)
-                            + (forgottenThrough > since ? ", and others whose filters are no longer kept" : "")
+                            + (incomplete ? ", and others whose filters are no longer kept" : "")
                             + ". Discard what you had of those rows. Their successors are in a scan of this same receipt with include_replacements");
         }
     }
