@@ -21,3 +21,5 @@ Nothing compared what a commit claimed with what its manifests held.
 never named as replaced, so they stay in the bucket, and the changelog says how to load them.
 
 **Cost.** A widening parses each manifest once more.
+
+`verify` used to list no strays once it had found any fault, which hid exactly these files. It now lists them when the only faults are totals that do not add up.

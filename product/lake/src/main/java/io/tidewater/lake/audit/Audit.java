@@ -8,6 +8,7 @@ import java.util.SortedMap;
  *
  * @param generationsByTablet the last generation that the table holds of each tablet that it holds any of
  * @param problems one sentence for each; empty if the table is sound
+ * @param readWhole whether it has no problem but, at most, files that do not add up to its totals
  */
 public record Audit(
         long rows,
@@ -15,4 +16,5 @@ public record Audit(
         int files,
         long bytes,
         SortedMap<Integer, Long> generationsByTablet,
-        List<String> problems) {}
+        List<String> problems,
+        boolean readWhole) {}

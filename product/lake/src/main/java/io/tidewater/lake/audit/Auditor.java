@@ -40,6 +40,7 @@ public final class Auditor {
     private long removedRows;
     private int files;
     private long bytes;
+    private boolean miscounted;
 
     private Auditor(LakeStore store) {
         this.store = store;
@@ -59,7 +60,8 @@ public final class Auditor {
                 auditor.files,
                 auditor.bytes,
                 auditor.generations,
-                List.copyOf(auditor.problems));
+                List.copyOf(auditor.problems),
+                auditor.problems.size() == (auditor.miscounted ? 1 : 0));
     }
 
     private void check(Metadata metadata) {
@@ -102,6 +104,7 @@ public final class Auditor {
         var found = new Amount(files, rows, bytes);
         if (problems.size() == problemsBefore
                 && !found.equals(Summary.of(current).total())) {
+            miscounted = true;
             problems.add("snapshot %d claims %s, but its files make %s"
                     .formatted(current.snapshotId(), Summary.of(current).total(), found));
         }

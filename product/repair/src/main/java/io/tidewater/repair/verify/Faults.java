@@ -17,9 +17,23 @@ final class Faults {
     /** A set, because several checks may meet the same damage. */
     private final Set<String> found = new ConcurrentSkipListSet<>();
 
+    private volatile boolean mayHideReferences;
+
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be this module's only use of another jar.
     void add(String format, @Nullable Object... values) {
-        found.add(format.formatted(values));
+        note(format.formatted(values), true);
+    }
+
+    /** @param hiding whether it may keep the check from finding objects that are in use */
+    void note(String fault, boolean hiding) {
+        found.add(fault);
+        if (hiding) {
+            mayHideReferences = true;
+        }
+    }
+
+    boolean mayHideReferences() {
+        return mayHideReferences;
     }
 
     List<String> list() {

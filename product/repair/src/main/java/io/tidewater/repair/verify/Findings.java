@@ -10,7 +10,7 @@ import java.util.List;
  * @param trash stored uploads that are waiting out their retention
  * @param orphans uploads that were never committed, and that a sweep will find
  * @param strays uploads that no log knows of. Like the orphans and those given up, they are left out if there are faults
- *     or changes, which can hide references
+ *     or changes that can hide references
  * @param givenUp the strays of a cluster that has accepted a loss, which may be the last copy of rows
  */
 public record Findings(

@@ -72,8 +72,10 @@ final class TableCheck {
         TableDefinition table = first.definition();
         Home home = first.home();
         Audit base = lake.audit(home.base().metadataKey());
-        base.problems().forEach(problem -> faults.add("the base table of %s: %s", table.name(), problem));
-        if (base.problems().isEmpty()) {
+        for (String problem : base.problems()) {
+            faults.note("the base table of " + table.name() + ": " + problem, !base.readWhole());
+        }
+        if (base.readWhole()) {
             await(lake.keysOf(home.base())).forEach(inventory::use);
             checkGenerations(table, home, base);
         }

@@ -49,7 +49,7 @@ public final class Verifier {
         // An idle node empties trash without writing to a log.
         boolean changed = Stream.of(Keys.SHARDS, Keys.TRASH)
                 .anyMatch(folder -> !Set.copyOf(await(store.list(folder))).equals(inventory.under(folder)));
-        boolean certain = found.isEmpty() && !changed;
+        boolean certain = !faults.mayHideReferences() && !changed;
         List<String> unknown = certain ? inventory.strays() : List.of();
         boolean mended = manifests.stream().anyMatch(Reconciler::wasMended);
         return new Findings(
