@@ -9,6 +9,8 @@ import sys
 import polars as pl
 import tidewater
 
+from receipts import readable_checkpoint
+
 
 def pinned(receipt: tidewater.Receipt) -> pl.LazyFrame:
     store = {
@@ -21,5 +23,5 @@ def pinned(receipt: tidewater.Receipt) -> pl.LazyFrame:
 
 
 if __name__ == "__main__":
-    rows = pinned(tidewater.checkpoint(sys.argv[1])).collect()
+    rows = pinned(readable_checkpoint(tidewater.connect(), sys.argv[1])).collect()
     print(f"Polars read {rows.height} rows")

@@ -10,6 +10,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.table import Table
 
 from catalog_settings import pyiceberg_settings
+from receipts import readable_checkpoint
 
 
 def pinned(receipt: tidewater.Receipt) -> Table:
@@ -18,5 +19,5 @@ def pinned(receipt: tidewater.Receipt) -> Table:
 
 
 if __name__ == "__main__":
-    rows = pinned(tidewater.checkpoint(sys.argv[1])).scan().to_arrow()
+    rows = pinned(readable_checkpoint(tidewater.connect(), sys.argv[1])).scan().to_arrow()
     print(f"PyIceberg read {rows.num_rows} rows")

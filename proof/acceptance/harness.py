@@ -18,7 +18,8 @@ from xml.etree import ElementTree
 import pyarrow as pa
 import trustme
 from pyiceberg.catalog.rest import RestCatalog
-from pyiceberg.table import StaticTable
+from pyiceberg.exceptions import ServiceUnavailableError
+from pyiceberg.table import StaticTable, Table
 
 from ports import free_port
 
@@ -44,6 +45,17 @@ SPARK_ENV = {"JAVA_HOME": str(JDK_17), "SPARK_LOCAL_IP": "127.0.0.1", "PYSPARK_P
 
 def iceberg_jars() -> str:
     return f"{sys.prefix}/iceberg/*.jar"
+
+
+def load_when_ready(catalog: RestCatalog, table: str) -> Table:
+    """On a busy machine, a rewrite may outlast the catalog's wait for it."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return catalog.load_table(table)
+        except ServiceUnavailableError as refusal:
+            if "being written again" not in str(refusal) or time.monotonic() > deadline:
+                raise
 
 
 def wait_until(condition: Callable[[], object], what: str) -> None:
@@ -154,10 +166,12 @@ class Cluster:
 
     def read_through_catalog(self, table: str) -> pa.Table:
         catalog = RestCatalog("tidewater", uri=f"{self._node()}/iceberg", **self._store())
-        return catalog.load_table(table).scan().to_arrow()
+        return load_when_ready(catalog, table).scan().to_arrow()
 
     def read_receipt(self, receipt: dict) -> pa.Table:
-        table = StaticTable.from_metadata(receipt["metadata_location"], self._store())
+        """PyIceberg misreads older files only when it filters them, so this also reads a version that is withheld."""
+        location = receipt["metadata_location"].removeprefix("checkpoint-again://")
+        table = StaticTable.from_metadata(location, self._store())
         return table.scan(snapshot_id=receipt["snapshot_id"]).to_arrow()
 
     def _node(self) -> str:

@@ -16,6 +16,7 @@ import read_with_pyiceberg
 import tidewater
 from pyiceberg.expressions import EqualTo, In
 from pyiceberg.table.snapshots import Operation, Snapshot
+from receipts import readable_checkpoint
 from tidewater import Client, Receipt
 
 from conftest import running
@@ -41,7 +42,7 @@ def store(tw: Client, table: str, rows: list[dict[str, Any]], columns: dict[str,
         tw.create_table(table, pa.schema(columns))
     with tw.stream(table, "job") as stream:
         stream.append(rows)
-    receipt = tw.checkpoint(table)
+    receipt = readable_checkpoint(tw, table)
     # Maintenance may have joined the older files to the new one by now, which mends some of these faults.
     appends = [each for each in read_with_pyiceberg.pinned(receipt).snapshots() if is_append(each)]
     return replace(receipt, snapshot_id=appends[-1].snapshot_id)
@@ -129,7 +130,7 @@ def test_pyiceberg_finds_other_text_in_a_truncated_partition(tw: Client) -> None
 def test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list(tw: Client) -> None:
     store(tw, "known.inner", [{"l": [{"a": 1}]}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
     tw.add_column("known.inner", "l.s", pa.struct([pa.field("r", pa.int64(), nullable=False)]))
-    table = read_with_pyiceberg.pinned(tw.checkpoint("known.inner"))
+    table = read_with_pyiceberg.pinned(readable_checkpoint(tw, "known.inner"))
 
     with the_fault():
         assert unless_it_raises(pa.ArrowInvalid, lambda: table.scan().to_arrow().num_rows) == 1
@@ -139,7 +140,9 @@ def test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list(tw: Client) -> N
 def test_pyiceberg_filters_a_snapshot_from_before_a_column_was_widened(tw: Client) -> None:
     before = store(tw, "known.widened", [{"n": 5}], {"n": pa.int32()})
     tw.widen_column("known.widened", "n", "long")
-    scan = read_with_pyiceberg.pinned(tw.checkpoint("known.widened")).scan("n = 5", snapshot_id=before.snapshot_id)
+    scan = read_with_pyiceberg.pinned(readable_checkpoint(tw, "known.widened")).scan(
+        "n = 5", snapshot_id=before.snapshot_id
+    )
 
     with the_fault():
         assert unless_it_raises(struct.error, lambda: scan.to_arrow().num_rows) == 1
@@ -186,7 +189,7 @@ def test_pyiceberg_compares_older_files_with_a_decimal_that_needs_the_new_digits
     before = store(tw, "known.digits", [{"d": Decimal("1.50")}], {"d": pa.decimal128(5, 2)})
     tw.widen_column("known.digits", "d", "decimal(9,2)")
     # That snapshot has the older file, however soon maintenance writes it again.
-    receipt = replace(tw.checkpoint("known.digits"), snapshot_id=before.snapshot_id)
+    receipt = replace(readable_checkpoint(tw, "known.digits"), snapshot_id=before.snapshot_id)
 
     with the_fault():
         assert unless_it_raises(pa.ArrowInvalid, lambda: in_pyiceberg(receipt, "d < 1234567.50")) == 1

@@ -25,18 +25,17 @@ from pyiceberg.table.snapshots import Snapshot
 from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
+from receipts import readable_checkpoint
 from tidewater import Client, Receipt
 
 import filter_model as model
 from conftest import running
 from edge_rows import NESTED, PRIMITIVES, Row, comparable, rows_of, schema_of
-from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars, wait_until
+from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars, load_when_ready, wait_until
 from known import known, the_fault
 
 Reader = Callable[[Receipt], pa.Table]
 
-# So long that a busy machine does not decide what a reader is given.
-REWRITE_WAIT = "10m"
 
 TRANSFORMS = [
     *(column for column in PRIMITIVES if column not in ("single", "wide", "visit")),
@@ -54,10 +53,10 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, pytestconfig: pytest.Confi
     directory = tmp_path_factory.mktemp("cluster")
     if pytestconfig.getoption("minio"):
         minio = MinioCluster(directory)
-        minio.env |= {"TIDEWATER_WORKERS": "3", "TIDEWATER_REWRITE_WAIT": REWRITE_WAIT}
+        minio.env |= {"TIDEWATER_WORKERS": "3"}
         yield from running(minio)
     else:
-        yield from running(DevCluster(directory, "workers=3", f"rewrite-wait={REWRITE_WAIT}"))
+        yield from running(DevCluster(directory, "workers=3"))
 
 
 @pytest.fixture(scope="module")
@@ -101,7 +100,7 @@ def create(tw: Client, schema: pa.Schema, **options: Any) -> str:
 def store(tw: Client, table: str, rows: list[Row], stream: str = "job") -> Receipt:
     with tw.stream(table, stream) as writer:
         writer.append(rows)
-    return tw.checkpoint(table)
+    return readable_checkpoint(tw, table)
 
 
 def as_read_by(engine: str, rows: list[Row]) -> list[Row]:
@@ -166,7 +165,7 @@ def two_schemas(tw: Client) -> tuple[Receipt, list[Row]]:
     with tw.stream(table, "new") as new:
         new.append(rows[100:])
 
-    return tw.checkpoint(table), [row | dict.fromkeys(NESTED) for row in rows[:100]] + rows[100:]
+    return readable_checkpoint(tw, table), [row | dict.fromkeys(NESTED) for row in rows[:100]] + rows[100:]
 
 
 def test_every_type_across_a_change_of_schema(
@@ -192,12 +191,14 @@ def test_pyiceberg_lists_the_files_that_compaction_added_and_deleted(tw: Client)
         store(tw, table, [{"id": n}], f"job-{n}")
 
     def compactions() -> list[Snapshot]:
-        history = read_with_pyiceberg.pinned(tw.checkpoint(table)).snapshots()
+        history = read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).snapshots()
         return [snapshot for snapshot in history if snapshot.summary and snapshot.summary["deleted-data-files"]]
 
     wait_until(compactions, "a compaction")
     [snapshot] = compactions()
-    entries = read_with_pyiceberg.pinned(tw.checkpoint(table)).inspect.entries(snapshot.snapshot_id).to_pylist()
+    entries = (
+        read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).inspect.entries(snapshot.snapshot_id).to_pylist()
+    )
 
     own = [entry for entry in entries if entry["snapshot_id"] == snapshot.snapshot_id]
     added, *deleted = sorted(own, key=lambda entry: entry["status"])
@@ -366,7 +367,7 @@ def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[
     rows = model.file_of(0, model.EARLY | model.LATE)
     store(tw, table, rows)
     tw.add_column(table, "added", model.ADDED["added"][0])
-    tw.checkpoint(table)  # Now, so that the rewrite joins none of the later files.
+    readable_checkpoint(tw, table)  # Now, so that the rewrite joins none of the later files.
     for number in range(1, 5):
         store(tw, table, file := model.file_of(number, model.COLUMNS))
         rows += file
@@ -375,7 +376,7 @@ def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[
             tw.widen_column(table, column, wider)
     if request.param == "widened and compacted":
         tw.add_column(table, "last", "int")
-    return tw.checkpoint(table), rows
+    return readable_checkpoint(tw, table), rows
 
 
 def in_spark_sql(value: Any, kind: str) -> str:
@@ -439,7 +440,7 @@ def test_filters_on_columns_widened_after_a_merge(tw: Client) -> None:
     store(tw, table, [{"n": 5, "x": 0.5, "d": -1}])
     for column, wider in {"n": "long", "x": "double", "d": "decimal(38,2)"}.items():
         tw.widen_column(table, column, wider)
-    receipt = tw.checkpoint(table)
+    receipt = readable_checkpoint(tw, table)
 
     assert read_with_pyiceberg.pinned(receipt).scan("n = 5 and x > 0.25 and d < 0.00").to_arrow().num_rows == 1
     assert read_with_polars.pinned(receipt).filter(pl.col("n") == 5).select("n").collect().height == 1
@@ -474,14 +475,16 @@ def test_pyiceberg_filters_straight_after_a_widening(
     with tw.stream(table, "unmerged") as stream:
         stream.append(rows[2:])
     if through == "the catalog":
-        tw.checkpoint(table)
+        readable_checkpoint(tw, table)
 
     tw.widen_column(table, path + column, wider)
 
     if through == "the catalog":
-        loaded = RestCatalog("tidewater", uri=os.environ["TIDEWATER_URL"].split(",")[0] + "/iceberg").load_table(table)
+        loaded = load_when_ready(
+            RestCatalog("tidewater", uri=os.environ["TIDEWATER_URL"].split(",")[0] + "/iceberg"), table
+        )
     else:
-        loaded = read_with_pyiceberg.pinned(tw.checkpoint(table))
+        loaded = read_with_pyiceberg.pinned(readable_checkpoint(tw, table))
     tests = {test: ids for test, ids in AFTER_WIDENING.items() if test.startswith("{" + column)}
     scans = {test: loaded.scan(test.format(**{column: path + column})) for test in tests}
     assert {test: sorted(scan.to_arrow()["id"].to_pylist()) for test, scan in scans.items()} == tests
@@ -493,7 +496,7 @@ def test_pyiceberg_filters_straight_after_a_column_is_added(tw: Client) -> None:
 
     tw.add_column(table, "status", "string")
 
-    assert read_with_pyiceberg.pinned(tw.checkpoint(table)).scan("status != 'ok'").to_arrow().num_rows == 0
+    assert read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).scan("status != 'ok'").to_arrow().num_rows == 0
 
 
 def test_pyiceberg_filters_straight_after_each_column_that_a_writer_brings(tw: Client) -> None:
@@ -505,7 +508,10 @@ def test_pyiceberg_filters_straight_after_each_column_that_a_writer_brings(tw: C
         with tw.stream(table, column) as stream:
             stream.append([{"id": 2, column: "bad"}])
 
-        assert read_with_pyiceberg.pinned(tw.checkpoint(table)).scan(f"{column} != 'ok'").to_arrow().num_rows == 1
+        assert (
+            read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).scan(f"{column} != 'ok'").to_arrow().num_rows
+            == 1
+        )
 
 
 def test_filters_on_a_struct_that_has_gained_hundreds_of_fields(tw: Client, spark: SparkSession) -> None:
@@ -528,7 +534,7 @@ def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
     with tw.stream(table, "old") as old:
         tw.add_column(table, "status", "string")
         tw.add_column(table, "s.b", "long")
-        tw.checkpoint(table)
+        readable_checkpoint(tw, table)
         old.append([{"s": {"a": 2}}])
     receipt = store(tw, table, [{"s": {"a": 3, "b": 4}, "status": "bad"}])
 
@@ -580,12 +586,14 @@ def changed_columns(tw: Client) -> list[tuple[Receipt, list[Row]]]:
         store(tw, table, [row_of({"a": 1, "b": 2})])
         swap("")
         swap("s.")
-        steps.append((tw.checkpoint(table), [row_of({"a": 1, "b": 2}) | {"b": 1, "a": 2, "s": {"b": 1, "a": 2}}]))
+        steps.append(
+            (readable_checkpoint(tw, table), [row_of({"a": 1, "b": 2}) | {"b": 1, "a": 2, "s": {"b": 1, "a": 2}}])
+        )
         swap("items.")
         swap("places.")
         swap("deep.")
         old.append([row_of({"a": 3, "b": 4})])
-        steps.append((tw.checkpoint(table), [row_of({"b": 1, "a": 2}), row_of({"b": 3, "a": 4})]))
+        steps.append((readable_checkpoint(tw, table), [row_of({"b": 1, "a": 2}), row_of({"b": 3, "a": 4})]))
     with tw.stream(table, "old") as old:
         part = tw.stage(table, [row_of({"b": 7, "a": 8})])
         for place in "", "s.", "items.", "places.", "deep.":
@@ -595,7 +603,7 @@ def changed_columns(tw: Client) -> list[tuple[Receipt, list[Row]]]:
         tw.add_column(table, place + "a", "long")
     with tw.transaction(table, "job") as job:
         job.commit(parts=[part])
-    return [*steps, (tw.checkpoint(table), [row_of({"b": n, "a": None}) for n in (1, 3, 5, 7)])]
+    return [*steps, (readable_checkpoint(tw, table), [row_of({"b": n, "a": None}) for n in (1, 3, 5, 7)])]
 
 
 def test_renamed_and_dropped_columns(changed_columns: list[tuple[Receipt, list[Row]]], read: Reader) -> None:
@@ -636,7 +644,7 @@ def test_a_table_that_has_had_several_layouts(tw: Client, spark: SparkSession) -
     assert tw.sort_by(table, ["n", "id desc"]).sort_by == ["n", "id desc"]
 
     def is_sorted() -> bool:
-        tasks = read_with_pyiceberg.pinned(tw.checkpoint(table)).scan().plan_files()
+        tasks = read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).scan().plan_files()
         return all("-o" in task.file.file_path.rpartition("/")[2] for task in tasks)
 
     wait_until(is_sorted, "every file to be sorted")
@@ -718,15 +726,15 @@ def after_removals(tw: Client) -> list[tuple[Receipt, list[int]]]:
     table = create(tw, pa.schema({"id": pa.int64(), "day": pa.int32()}), partition_by=["day"], tablets=2)
     store(tw, table, [{"id": n, "day": n % 3 or None} for n in range(9)])
     assert tw.delete(table, "id in (0, 1, 2)").rows == 3
-    stages = [(tw.checkpoint(table), [3, 4, 5, 6, 7, 8])]
+    stages = [(readable_checkpoint(tw, table), [3, 4, 5, 6, 7, 8])]
     with tw.transaction(table, "job") as out:
         out.append([{"id": 10, "day": 1}])
         out.commit(replace="day = 1")
-        stages.append((tw.checkpoint(table), [3, 5, 6, 8, 10]))
+        stages.append((readable_checkpoint(tw, table), [3, 5, 6, 8, 10]))
         out.commit(replace="id < 6")
-        stages.append((tw.checkpoint(table), [6, 8, 10]))
+        stages.append((readable_checkpoint(tw, table), [6, 8, 10]))
     tw.delete(table, "id > 0")
-    return [*stages, (tw.checkpoint(table), [])]
+    return [*stages, (readable_checkpoint(tw, table), [])]
 
 
 def test_removed_rows_are_gone(after_removals: list[tuple[Receipt, list[int]]], read: Reader) -> None:

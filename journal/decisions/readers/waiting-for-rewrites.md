@@ -1,3 +1,5 @@
+Superseded in part by [withholding versions](withholding-versions.md): the wait remains, but readers no longer get the table as it is.
+
 # Readers wait, once, for the files that they would misread
 
 ## The problem

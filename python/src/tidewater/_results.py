@@ -125,8 +125,9 @@ class Receipt:
     """A version of a base table that holds every write acknowledged before its checkpoint began.
 
     Its methods read exactly that version, with no keys. Any Iceberg reader can open `metadata_location` in the store
-    until `readable_until`. `snapshot_id` is None for a table without rows. `position` is a short text that never
-    expires: save it, and scan a later receipt `since` it.
+    until `readable_until`, unless it starts with `checkpoint-again://` because files are being rewritten. `snapshot_id`
+    is None for a table without rows. `position` is a short text that never expires: save it, and scan a later receipt
+    `since` it.
     """
 
     table: str

@@ -13,7 +13,7 @@ from multiprocessing.connection import Connection
 from typing import TYPE_CHECKING, Any
 
 from history_check.load.rows import summarize
-from history_check.load.wire import Wire
+from history_check.load.wire import WITHHELD, Wire
 from history_check.record import NO_REPLY, Json
 
 if TYPE_CHECKING:
@@ -37,6 +37,7 @@ class Access:
 
 def receipt_reply(receipt: "tidewater.Receipt") -> Json:
     fields = {name: getattr(receipt, name) for name in ("table", "table_id", "metadata_location", "published")}
+    fields["metadata_location"] = receipt.metadata_location.removeprefix(WITHHELD)
     until = {"readable_until_millis": receipt.readable_until.timestamp() * 1000}
     return {"result": "progress", "receipt": fields | until}
 

@@ -18,6 +18,8 @@ import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.commit.VersionNames;
+import io.tidewater.lake.compat.FileSchemas;
+import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.history.WholeHistory;
 import io.tidewater.lake.iceberg.Manifest;
@@ -119,7 +121,7 @@ public final class IcebergLake implements Lake {
     @Override
     public Iterator<Encoded> join(
             TableDefinition table, List<Block> rows, String keyPrefix, int pieces, Effort effort) {
-        var joiner = new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces, effort);
+        var joiner = new BlockJoiner(table, blocks, rows, FileSchemas.marked(table, keyPrefix) + "d", pieces, effort);
         // Not a mapped iterator, which would encode a step when it is asked whether there is one.
         return new Iterator<>() {
             @Override
@@ -149,8 +151,9 @@ public final class IcebergLake implements Lake {
     @Override
     public CompletableFuture<Version> commit(
             TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
+        TableDefinition next = change instanceof TableChange.Alter alter ? alter.to() : table;
         return committer
-                .commit(table, parent, change, keyPrefix, nowMillis, sink)
+                .commit(table, parent, change, FileSchemas.marked(next, keyPrefix), nowMillis, sink)
                 .thenApply(version -> {
                     version.uploads().stream()
                             .filter(upload -> Manifest.Kind.FRESH.names(upload.key()))
@@ -165,11 +168,31 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
+    public boolean mayBeMisread(TableDefinition table, BaseTable base) {
+        return VersionNames.mayBeMisread(table, base);
+    }
+
+    /** As {@link StaleManifests#mislead}. It reads the manifest list only if the version's name leaves doubt. */
+    public CompletableFuture<Boolean> misleads(boolean onJava, TableDefinition table, BaseTable base) {
+        return mayBeMisread(table, base)
+                ? versions.fetch(base)
+                        .thenApplyAsync(
+                                contents -> StaleManifests.mislead(onJava, contents.manifests(), table), decoding)
+                : Futures.completed(false);
+    }
+
+    @Override
     public CompletableFuture<Rewrite> rewrite(
             TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
         return versions.fetch(base)
                 .thenComposeAsync(
-                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, sink),
+                        contents -> rewriter.rewrite(
+                                table,
+                                specs.of(table),
+                                contents,
+                                FileSchemas.marked(table, keyPrefix),
+                                nowMillis,
+                                sink),
                         executor);
     }
 
@@ -197,8 +220,15 @@ public final class IcebergLake implements Lake {
             Sink sink) {
         Sifter.Reach reach = drops ? Sifter.Reach.DROP_SOME : Sifter.Reach.SPLIT_SOME;
         return versions.fetch(base)
-                .thenCompose(contents ->
-                        sifter.sift(table, specs.of(table), contents, removal, reach, keyPrefix, nowMillis, sink))
+                .thenCompose(contents -> sifter.sift(
+                        table,
+                        specs.of(table),
+                        contents,
+                        removal,
+                        reach,
+                        FileSchemas.marked(table, keyPrefix),
+                        nowMillis,
+                        sink))
                 .thenApply(sifted -> sifted);
     }
 

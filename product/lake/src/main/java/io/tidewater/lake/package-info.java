@@ -26,6 +26,10 @@
  * <p>{@code rBYTES-} before a manifest's or a version's name counts uncompressed pages. Names from earlier formats can
  * lack these numbers, and have {@code v} or {@code v-2}.
  *
+ * <p>Two marks may come before all that, and a release that ignores them loses nothing. {@code legible-} is on a
+ * {@code v-3o} that no stock reader misreads. {@code whole-} is on every new object of a table whose structs have
+ * gained hundreds of fields, since format 2 could leave those out of a file whose name claimed them.
+ *
  * <h2>Data files</h2>
  *
  * <p>Each page has a CRC-32. The footer's CRC-32C is in the four bytes before it, little-endian. A dot in a column's

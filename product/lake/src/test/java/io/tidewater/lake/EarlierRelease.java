@@ -45,15 +45,26 @@ final class EarlierRelease {
                 manifests.write(spec, entries.iterator(), Manifest.Kind.FRESH, FileSchemas.UNNAMED, table.nextPrefix());
         var upload = new Upload(
                 written.upload().key().replace("-m0-", "-m-"), written.upload().bytes());
-        var commits = new Commit.Factory(store, new VersionCache(store, Runnable::run, 1 << 20), specs, Runnable::run);
+        publish(table, merge, upload, renamed(written.manifest(), store.locationOf(upload.key())));
+    }
+
+    /** The table's first commit, with names that say their schemas and no more. */
+    static void commit(TestTable table, Merge merge) {
+        var store = new LakeStore(table.store);
+        var written = new Manifests(store)
+                .writeFresh(new PartitionSpecs().of(table.definition), merge.files(), 1, table.nextPrefix())
+                .getFirst();
+        publish(table, merge, written.upload(), written.manifest());
+    }
+
+    private static void publish(TestTable table, Merge merge, Upload upload, Manifest manifest) {
+        var store = new LakeStore(table.store);
+        var commits = new Commit.Factory(
+                store, new VersionCache(store, Runnable::run, 1 << 20), new PartitionSpecs(), Runnable::run);
         table.publish(commits.after(table.base, table.definition, table.nextPrefix(), table.nowMillis, commit -> {
                     commit.include(upload);
                     var summary = commit.parentSummary().afterAppend(List.of(merge), Amount.ofEncoded(merge.files()));
-                    commit.addSnapshot(
-                            1,
-                            List.of(),
-                            List.of(renamed(written.manifest(), store.locationOf(upload.key()))),
-                            summary);
+                    commit.addSnapshot(1, List.of(), List.of(manifest), summary);
                     return commit.finish(true);
                 })
                 .join());

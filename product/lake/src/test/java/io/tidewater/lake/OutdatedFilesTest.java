@@ -359,6 +359,42 @@ class OutdatedFilesTest {
     }
 
     /** As if an earlier release had made the current version, and had wanted no maintenance. */
+    @Test
+    void aColumnThatNeedsNoRewriteStillGivesTheSnapshotItsSchema() {
+        var table = new TestTable("id int");
+        table.append(Rows.of(table.schema(), 1, List::of));
+
+        table.alter(table.schema().addColumn("tags", Type.parse("list<string>")));
+
+        assertThat(table.stock().table.currentSnapshot().schemaId()).isOne();
+        assertThat(table.base.wantsMaintenance()).isFalse();
+    }
+
+    @Test
+    void aFileThatReleaseTwoLeftWithoutAStructsManyFieldsIsWrittenAgainOnce() {
+        var table = new TestTable("s struct<a long>");
+        var narrow = table.encode(Rows.edges(table.schema(), 5, new Random(1))).getFirst();
+        table.alter(table.schema().addColumn("s.many", fields(300)));
+        String asIfWhole = narrow.key().replace("-s0-", "-s1-");
+        table.store.objects.put(asIfWhole, table.store.objects.remove(narrow.key()));
+        EarlierRelease.commit(
+                table,
+                new Merge(
+                        0,
+                        1,
+                        1,
+                        List.of(new io.tidewater.api.table.DataFile(
+                                asIfWhole, 5, narrow.sizeBytes(), narrow.details()))));
+        assertThat(upkeepIfNamed(table, "v-3-")).isEqualTo(Upkeep.RENEWAL);
+
+        table.finish(table.startRewrite());
+        table.commit(new Merge(0, 2, 2, table.encode(Rows.edges(table.schema(), 1, new Random(1)))));
+        table.finish(table.startRewrite());
+
+        assertThat(table.rewrittenRows).isEqualTo(5);
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
+    }
+
     private static Upkeep upkeepIfNamed(TestTable table, String stem) {
         BaseTable made = table.base;
         String key = made.metadataKey().replaceFirst("v-3o?-", stem);

@@ -624,6 +624,7 @@ components:
         op: {const: describe_table}
         table: {$ref: '#/components/schemas/TableName'}
         with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal.}
+        any_files: {type: boolean, description: Keeps with_merges from waiting for files to be written again for stock readers.}
     AlterTableCall:
       type: object
       description: Makes this schema the one that follows from_schema_id.
@@ -1281,7 +1282,7 @@ components:
       properties:
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
-        metadata_location: {type: string}
+        metadata_location: {type: string, description: "A checkpoint puts checkpoint-again:// before it if stock readers could misread the version."}
         snapshot_id: {type: integer, format: int64}
         readable_until_millis: {type: integer, format: int64}
         position: {type: string, examples: [57-5f0c2a527d1e]}

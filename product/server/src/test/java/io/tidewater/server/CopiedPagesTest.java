@@ -101,7 +101,8 @@ class CopiedPagesTest {
                 return new InMemoryInputFile(location, object.body());
             }
         };
-        return new BaseTable(new StaticTableOperations(receipt.metadataLocation(), files), "read");
+        return new BaseTable(
+                new StaticTableOperations(receipt.metadataLocation().replace(Receipt.WITHHELD, ""), files), "read");
     }
 
     private static List<Record> rowsOf(Table table) throws IOException {

@@ -20,6 +20,17 @@ public record Receipt(
         long readableUntilMillis,
         List<Long> published,
         String position) {
+    /**
+     * Comes before the location of a version that stock readers may misread until its files are written again. None of them
+     * opens such a location, and its error quotes this. Tidewater's own clients read the version all the same.
+     */
+    public static final String WITHHELD = "checkpoint-again://";
+
+    public Receipt withheld() {
+        return new Receipt(
+                table, tableId, WITHHELD + metadataLocation, snapshotId, readableUntilMillis, published, position);
+    }
+
     /** The positive proof that a checkpoint needs: the same table, and every tablet published far enough. */
     public boolean covers(Ticket ticket) {
         return tableId.equals(ticket.tableId()) && reaches(published, ticket.generations());

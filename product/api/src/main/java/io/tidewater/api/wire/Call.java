@@ -93,9 +93,20 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
-    /** With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal. */
+    /**
+     * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal.
+     *
+     * @param anyFiles whether that reader need not wait for files to be written again for stock readers
+     */
     @JsonTypeName("describe_table")
-    record DescribeTable(TableName table, @Nullable Boolean withMerges) implements ToTablet<Reply.Table> {
+    record DescribeTable(
+            TableName table,
+            @Nullable Boolean withMerges,
+            @Nullable Boolean anyFiles) implements ToTablet<Reply.Table> {
+        public DescribeTable(TableName table, @Nullable Boolean withMerges) {
+            this(table, withMerges, null);
+        }
+
         public DescribeTable(TableName table) {
             this(table, null);
         }

@@ -44,6 +44,9 @@ public interface Lake {
     /** Why a round is due, if one is. It is quick, and reads nothing. */
     Upkeep upkeepOf(TableDefinition table, BaseTable base);
 
+    /** Whether any stock reader may get wrong rows from this version. It is as quick. */
+    boolean mayBeMisread(TableDefinition table, BaseTable base);
+
     /** Does the slow part of one bounded round of maintenance, while appends go on. */
     CompletableFuture<Rewrite> rewrite(
             TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink);
@@ -101,7 +104,7 @@ public interface Lake {
     interface Sink {
         CompletableFuture<Void> store(List<Upload> objects);
 
-        /** Completes when long work may take its next step. */
+        /** Completes when long work may take its next step, and fails if it is to stop. */
         default CompletableFuture<Void> giveWay() {
             return Futures.done();
         }

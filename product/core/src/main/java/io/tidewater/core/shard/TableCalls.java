@@ -84,7 +84,7 @@ final class TableCalls {
             if (!home.definition().id().equals(call.tableId())) {
                 throw new TidewaterException(ErrorCode.TABLE_EXISTS, "table \"" + call.table() + "\" already exists");
             }
-            return home.hasIntent() ? describe(home.ref(), false) : Futures.completed(views.table(home));
+            return home.hasIntent() ? describe(home.ref(), false, false) : Futures.completed(views.table(home));
         });
     }
 
@@ -151,10 +151,10 @@ final class TableCalls {
     }
 
     /** A schema may be added during the wait for a version, and must reach every tablet before a writer hears of it. */
-    CompletableFuture<Reply> describe(TabletRef home, boolean withMerges) {
+    CompletableFuture<Reply> describe(TabletRef home, boolean withMerges, boolean anyFiles) {
         return lookup.confirmed(home)
                 .thenCompose(tablet -> publisher
-                        .catchUp(tablet, withMerges)
+                        .catchUp(tablet, withMerges, anyFiles)
                         .thenCompose(_ -> lookup.expected(tablet.ref(), waited -> !waited.hasIntent())))
                 .thenApply(views::table);
     }

@@ -144,11 +144,12 @@ public final class Publisher {
     /**
      * Completes once the base table has every merge that is committed now. If that fails or takes long, a caller that
      * {@code needs} them gets a retry signal, and any other goes on. The former is a reader, so it also waits while the
-     * version is {@link #holdsBack held back}. Fails if the log ends first, since the next owner can publish them.
+     * version is {@link #holdsBack held back}, unless it takes {@code anyFiles}. Fails if the log ends first, since the next owner can publish them.
      */
-    public CompletableFuture<Void> catchUp(Tablet home, boolean needs) {
+    public CompletableFuture<Void> catchUp(Tablet home, boolean needs, boolean anyFiles) {
         long merged = home.generations().mergedThrough();
-        BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged && !(needs && holdsBack(home));
+        BooleanSupplier caughtUp =
+                () -> home.generations().retiredThrough() >= merged && !(needs && !anyFiles && holdsBack(home));
         if (!home.isHome() || caughtUp.getAsBoolean()) {
             return Futures.done();
         }

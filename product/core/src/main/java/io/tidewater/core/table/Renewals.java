@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * Decides when a table's files are written again for stock readers, who misread some from before a schema change. It is
  * put off while more changes may follow, so that they share one rewrite. But a reader who would be given such files starts
- * it at once, and waits for it. Readers wait only once for each rewrite, so a large table stays readable meanwhile.
+ * it at once, and waits for it. Readers wait only once for each rewrite, so a large table's checkpoints go on meanwhile.
+ * Their receipts and the catalog then keep the version from those who would misread it.
  *
  * <p>All of this is a hint: a new owner starts again from the version's {@link Upkeep}.
  */
@@ -26,7 +27,7 @@ final class Renewals {
         UNASKED,
         /** Readers are waiting. */
         AWAITED,
-        /** They have waited long enough, and get the table as it is. */
+        /** They have waited long enough. */
         OVERDUE
     }
 

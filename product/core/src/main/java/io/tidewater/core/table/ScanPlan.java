@@ -30,7 +30,7 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
      */
     public static CompletableFuture<ScanPlan> fetch(Caller caller, TableName name, boolean baseOnly) {
         if (baseOnly) {
-            return caller.call(new Call.DescribeTable(name, true)).thenApply(table -> of(table, List.of()));
+            return caller.call(new Call.DescribeTable(name, true, true)).thenApply(table -> of(table, List.of()));
         }
         return caller.call(new Call.ReadTablet(name, null, 0, true)).thenCompose(home -> {
             TableDefinition definition = home.definition();

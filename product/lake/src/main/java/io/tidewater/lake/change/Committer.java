@@ -203,8 +203,8 @@ public final class Committer {
             // A new column may have taken the name of a partition field, which is better refused now than at a merge.
             commits.specs().of(table);
             Snapshot current = commit.parent().currentSnapshot();
-            if (current != null && !table.schema().isExtensionOf(table.schemas().get(current.schemaId()))) {
-                // A reader of a snapshot takes its names from that snapshot's schema.
+            if (current != null && !table.schema().equals(table.schemas().get(current.schemaId()))) {
+                // A reader of a snapshot takes its columns from that snapshot's schema.
                 commit.addSnapshot(
                         SnapshotIds.ofAppendTo(commit.parent(), nowMillis),
                         commit.manifests(),

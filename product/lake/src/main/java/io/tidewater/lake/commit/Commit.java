@@ -215,11 +215,13 @@ public final class Commit {
      */
     public Version finish(boolean untidy) {
         boolean outdated = StaleManifests.anyAmong(manifests, table);
+        boolean legible = outdated && !StaleManifests.mislead(false, manifests, table);
         boolean wantsMaintenance = untidy || outdated || History.isBulky(snapshots);
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(
-                RawBytes.prefixed(keyPrefix, swellingBytes()) + VersionNames.stemOf(outdated),
+                RawBytes.prefixed(legible ? VersionNames.legible(keyPrefix) : keyPrefix, swellingBytes())
+                        + VersionNames.stemOf(outdated),
                 ".metadata.json",
                 CommitChecks.readableJson(
                         table.name(),

@@ -3,6 +3,7 @@ package io.tidewater.lake.commit;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Upkeep;
+import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.object.RawBytes;
 
@@ -14,7 +15,18 @@ public final class VersionNames {
     /** These were judged by today's rules, except that a widened int or float was let be. Before them came a bare "v". */
     private static final String SECOND = "v-2";
 
+    /** Marks an outdated version whose files only hold dropped values. */
+    private static final String LEGIBLE = "legible-";
+
     private VersionNames() {}
+
+    static String legible(String keyPrefix) {
+        return keyPrefix + LEGIBLE;
+    }
+
+    public static boolean mayBeMisread(TableDefinition table, BaseTable base) {
+        return upkeepOf(table, base) == Upkeep.RENEWAL && !base.metadataKey().contains(LEGIBLE);
+    }
 
     static String stemOf(boolean outdated) {
         return outdated ? OUTDATED : SOUND;
@@ -24,6 +36,9 @@ public final class VersionNames {
     public static Upkeep upkeepOf(TableDefinition table, BaseTable base) {
         Upkeep ifTidy = RawBytes.in(base.metadataKey()) > 0 ? Upkeep.SHRINKING : Upkeep.NONE;
         Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
+        if (base.manifestListKey() != null && FileSchemas.mayHideNarrowFiles(table, base.metadataKey())) {
+            return Upkeep.RENEWAL;
+        }
         if (base.manifestListKey() == null || has(base, SOUND)) {
             return otherwise;
         }

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,6 +30,12 @@ public final class FileSchemas {
 
     /** Some 15 columns. Checkpoints wait for a merge, so it leaves more than that to maintenance. */
     private static final int MERGE_PADDING = 1 << 10;
+
+    /** Some 200 fields. Release 0.2 left out what structs had gained if it was more, and named the file as if it had not. */
+    private static final int STRUCT_PADDING_OF_RELEASE_2 = 16 << 10;
+
+    /** In a table that may have such files, it marks the names which can be trusted. */
+    private static final String WHOLE = "whole-";
 
     private static final Pattern IN_NAME = Pattern.compile("-s(\\d{1,9})-\\p{XDigit}{8}\\.[a-z.]+$");
 
@@ -82,11 +90,64 @@ public final class FileSchemas {
         return locations.mapToInt(FileSchemas::idIn).min();
     }
 
+    /** Of files or manifests that any release may have named. */
+    public static OptionalInt oldestOf(TableDefinition table, Stream<String> locations) {
+        return locations.mapToInt(trustedIdsIn(table)).min();
+    }
+
+    /** Gives the schema that the files behind a name are sure to have. */
+    public static ToIntFunction<String> trustedIdsIn(TableDefinition table) {
+        boolean wary = mayLackFields(table);
+        return location -> wary && !isMarked(location) ? Math.min(0, idIn(location)) : idIn(location);
+    }
+
+    /** The prefix for the table's new objects. */
+    public static String marked(TableDefinition table, String keyPrefix) {
+        return mayLackFields(table) ? keyPrefix + WHOLE : keyPrefix;
+    }
+
+    /** Whether a release that did not know of such files may have judged this version. */
+    public static boolean mayHideNarrowFiles(TableDefinition table, String metadataKey) {
+        return !isMarked(metadataKey) && mayLackFields(table);
+    }
+
+    private static boolean isMarked(String location) {
+        return location.indexOf(WHOLE, location.lastIndexOf('/')) >= 0;
+    }
+
+    private static boolean mayLackFields(TableDefinition table) {
+        return table.schemaId() > 0
+                && widthOfStructs(table.schema())
+                                - widthOfStructs(table.schemas().getFirst())
+                        > STRUCT_PADDING_OF_RELEASE_2;
+    }
+
+    private static long widthOfStructs(Schema schema) {
+        return widthOf(
+                schema.fields().stream()
+                        .filter(field -> field.type() instanceof Type.Struct)
+                        .toList(),
+                0);
+    }
+
     /** Maintenance writes again each file whose schema id is below this: it is misread, or holds dropped values. */
     public static int oldestThatServes(TableDefinition table) {
-        int changed = FieldChange.lastIn(
+        return oldestAfter(
                 table,
                 change -> change.to() == null || isMisread(change, change.to().type()));
+    }
+
+    /** Nobody misreads a dropped field, unless it lies in a list, where PyIceberg may find it by a name that is used again. */
+    static int oldestThatIsReadRightly(TableDefinition table) {
+        return oldestAfter(
+                table,
+                change -> change.to() == null
+                        ? change.repeated()
+                        : isMisread(change, change.to().type()));
+    }
+
+    private static int oldestAfter(TableDefinition table, Predicate<FieldChange> changes) {
+        int changed = FieldChange.lastIn(table, changes);
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }
 

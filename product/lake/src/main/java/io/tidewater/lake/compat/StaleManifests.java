@@ -13,7 +13,19 @@ public final class StaleManifests {
 
     private StaleManifests() {}
 
-    /** Whether stock readers misread any of these manifests, or of their files. */
+    /**
+     * Whether such a reader misreads any of these manifests, or of their files.
+     *
+     * @param onJava whether it is built on Iceberg's Java library, which reads every change of schema rightly
+     */
+    public static boolean mislead(boolean onJava, List<? extends ManifestFile> manifests, TableDefinition table) {
+        int neededOnJava = FileSchemas.wereMiswritten(table.schema().fields()) ? 0 : FileSchemas.UNNAMED;
+        int needed = onJava ? neededOnJava : FileSchemas.oldestThatIsReadRightly(table);
+        return !among(manifests, table).isEmpty()
+                || !withFilesBefore(needed, manifests, table).isEmpty();
+    }
+
+    /** Whether any of these manifests, or of their files, must be written again. */
     public static boolean anyAmong(List<? extends ManifestFile> manifests, TableDefinition table) {
         return !among(manifests, table).isEmpty()
                 || !withOutdatedFiles(manifests, table).isEmpty();
@@ -37,9 +49,14 @@ public final class StaleManifests {
     }
 
     public static <M extends ManifestFile> List<M> withOutdatedFiles(List<M> manifests, TableDefinition table) {
-        int needed = FileSchemas.oldestThatServes(table);
+        return withFilesBefore(FileSchemas.oldestThatServes(table), manifests, table);
+    }
+
+    private static <M extends ManifestFile> List<M> withFilesBefore(
+            int schemaId, List<M> manifests, TableDefinition table) {
+        var ids = FileSchemas.trustedIdsIn(table);
         return manifests.stream()
-                .filter(manifest -> FileSchemas.idIn(manifest.path()) < needed)
+                .filter(manifest -> ids.applyAsInt(manifest.path()) < schemaId)
                 .toList();
     }
 

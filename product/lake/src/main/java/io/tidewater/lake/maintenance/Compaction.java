@@ -53,8 +53,9 @@ final class Compaction {
         this.table = table;
         this.plan = Policy.plan(files);
         int needed = FileSchemas.oldestThatServes(table);
+        var ids = FileSchemas.trustedIdsIn(table);
         this.outdated = files.stream()
-                .filter(file -> FileSchemas.idIn(file.location()) < needed
+                .filter(file -> ids.applyAsInt(file.location()) < needed
                         || Policy.isSwollen(file)
                         || SortMarks.lacksOrderOf(table, file.location()))
                 .toList();

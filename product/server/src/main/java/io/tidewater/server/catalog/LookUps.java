@@ -9,6 +9,10 @@ import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.calls.ReplyMemory;
@@ -23,6 +27,7 @@ import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
 import io.tidewater.store.ObjectStore;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +35,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -39,6 +47,12 @@ final class LookUps {
 
     /** What a metadata file takes while it is parsed and written again, for each of its bytes. */
     private static final int PARSED_GROWTH = 16;
+
+    /** How long a load waits for a version that its reader reads rightly. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private static final Executor IN_A_MOMENT =
+            CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final MetadataFiles files = new MetadataFiles();
     private final ClientLogic client;
@@ -71,13 +85,44 @@ final class LookUps {
         Name name = nameIn(exchange.parameters());
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
+            if (misleads(exchange, version.definition(), version.base())) {
+                throw withheld(name.table(), "Checkpoint again, and use the new receipt");
+            }
             return loaded(exchange, version.base().metadataKey(), version::metadataJson, lost);
         }
-        Receipt receipt = fresh
-                ? exchange.await(client.checkpoints(exchange).checkpoint(name.table()))
-                : exchange.await(client.tables(exchange).lookUp(name.table())).receipt();
+        Receipt receipt = fresh ? exchange.await(client.checkpoints(exchange).checkpoint(name.table())) : null;
+        if (receipt == null || receipt.metadataLocation().startsWith(Receipt.WITHHELD)) {
+            receipt = lookUpLegible(exchange, name.table());
+        }
         String key = PinnedName.metadataKey(receipt);
         return loaded(exchange, key, () -> exchange.await(files.share(key, () -> lake.metadataJson(key))), lost);
+    }
+
+    private Receipt lookUpLegible(Exchange exchange, TableName name) {
+        long began = System.nanoTime();
+        while (true) {
+            Reply.Table table = exchange.await(client.tables(exchange).lookUp(name));
+            if (!misleads(exchange, table.definition(), table.base())) {
+                return table.receipt();
+            }
+            if (System.nanoTime() - began > PATIENCE.toNanos()) {
+                throw withheld(name, "Try again later");
+            }
+            exchange.await(CompletableFuture.supplyAsync(() -> true, IN_A_MOMENT));
+        }
+    }
+
+    private boolean misleads(Exchange exchange, TableDefinition table, BaseTable base) {
+        boolean onJava = Objects.requireNonNullElse(exchange.header("x-client-version"), "")
+                .startsWith("Apache Iceberg ");
+        return exchange.await(lake.misleads(onJava, table, base));
+    }
+
+    private static TidewaterException withheld(TableName table, String remedy) {
+        return new TidewaterException(
+                ErrorCode.UNAVAILABLE,
+                "this reader could get wrong rows from older files of " + table + ", which are being written again. "
+                        + remedy + ", or read with Tidewater's client");
     }
 
     Answer exists(Exchange exchange) {

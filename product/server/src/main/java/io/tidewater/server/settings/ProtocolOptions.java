@@ -61,7 +61,7 @@ final class ProtocolOptions {
                     Kind.DURATION,
                     Settings::rewriteWait,
                     Settings.Builder::rewriteWait,
-                    "After a schema change, the longest that a table's checkpoints and look-ups wait, once, for its older files to be written again. Until they are, some of PyIceberg's filters give wrong rows. 0s never waits."),
+                    "After a schema change, the longest that a table's checkpoints and look-ups wait, once, for its older files to be written again. Until they are, stock readers that would misread them are told to try again. 0s never waits."),
             tunable(
                     "merge-size",
                     Kind.SIZE,

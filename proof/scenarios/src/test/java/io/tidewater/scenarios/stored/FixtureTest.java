@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.StreamState;
@@ -289,7 +290,8 @@ class FixtureTest {
         for (String key : await(store.list(Keys.UPLOADS))) {
             await(store.find(key)).ifPresent(bytes -> io.addFile(store.locationOf(key), bytes));
         }
-        return new BaseTable(new StaticTableOperations(metadataLocation, io), "sample", _ -> {});
+        return new BaseTable(
+                new StaticTableOperations(metadataLocation.replace(Receipt.WITHHELD, ""), io), "sample", _ -> {});
     }
 
     private static List<Record> rowsOf(IcebergGenerics.ScanBuilder scan) throws IOException {

@@ -275,6 +275,11 @@ public final class ToyLake implements Lake {
         return base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
     }
 
+    @Override
+    public boolean mayBeMisread(TableDefinition table, BaseTable base) {
+        return isOutdated(base.metadataKey());
+    }
+
     /** Whether a copying pass made this file, or one of this version's. */
     public static boolean isRaw(String key) {
         return key.contains(RAW);

@@ -3,7 +3,6 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.TableName;
@@ -20,8 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** After a schema change, stock readers misread a table's older files until they are written again. */
 class RenewalTest {
@@ -91,17 +88,26 @@ class RenewalTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Otherwise a large table would be unreadable for hours",
-            withExceptions = MultipleFailuresError.class)
-    void noReaderIsGivenTheOlderFilesHoweverLongTheRewrite() {
+    void howeverLongTheRewriteNoReceiptLeadsAStockReaderToTheOlderFiles() {
+        var slow = story.hold(uploading(REWRITTEN_FILE));
+
+        assertThat(story.await(ask(Reader.CHECKPOINT)).metadataLocation()).startsWith(Receipt.WITHHELD);
+        assertThat(story.await(ask(Reader.CHECKPOINT_OF_NEW_ROWS)).metadataLocation())
+                .startsWith(Receipt.WITHHELD);
+
+        slow.lift();
+        story.pass(60);
+        assertThat(story.await(ask(Reader.CHECKPOINT)).metadataLocation()).doesNotStartWith(Receipt.WITHHELD);
+    }
+
+    @Test
+    void aScanOfTheBaseTableDoesNotWait() {
         story.hold(uploading(REWRITTEN_FILE));
 
-        var misled = ask(Reader.CHECKPOINT).thenApply(RenewalTest::isOutdated);
-        story.pass(20);
+        var scan = story.client.scan(ORDERS, true);
 
-        assertThat(misled).isNotCompletedExceptionally();
-        assertSoftly(fault -> fault.assertThat(misled.getNow(false)).isFalse());
+        story.pass(3);
+        assertThat(scan).isCompletedWithValue(3);
     }
 
     @ParameterizedTest

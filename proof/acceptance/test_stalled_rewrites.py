@@ -1,0 +1,125 @@
+"""On default settings, while the rewrite after a change of columns cannot end, each reader gets right rows or an error."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+import pytest
+import read_with_polars
+import read_with_pyiceberg
+import read_with_spark
+import tidewater
+from catalog_settings import pyiceberg_settings
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import ServiceUnavailableError
+from pyiceberg.table import StaticTable
+from pyspark.sql import SparkSession
+from receipts import readable_checkpoint
+from tidewater import Client
+
+from conftest import running
+from frail import FrailCluster, StoreRequest, behave
+from harness import SPARK_ENV, iceberg_jars
+from known import known, the_fault
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[FrailCluster]:
+    yield from running(FrailCluster(tmp_path_factory.mktemp("cluster"), on_minio=False))
+
+
+@pytest.fixture(scope="module")
+def tw(cluster: FrailCluster) -> Iterator[Client]:
+    cluster.start_nodes()
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in (cluster.env | SPARK_ENV).items():
+            patch.setenv(name, value)
+        patch.setenv("PYSPARK_SUBMIT_ARGS", f"--master local[2] --jars {iceberg_jars()} pyspark-shell")
+        with tidewater.connect() as client:
+            yield client
+
+
+@pytest.fixture(scope="module")
+def spark(tw: Client) -> Iterator[SparkSession]:
+    with read_with_spark.start_spark() as session:
+        yield session
+
+
+def refuse_rewritten_files(request: StoreRequest) -> int | None:
+    return 403 if request.uploads(".parquet") and "-c0-t" in request.path else None
+
+
+def change_and_stall(cluster: FrailCluster, tw: Client, table: str, change: Callable[[], object]) -> None:
+    pair = pa.struct({"a": pa.int64(), "b": pa.int64()})
+    tw.create_table(table, pa.schema({"id": pa.int64(), "x": pa.float32(), "s": pair}))
+    with tw.stream(table, "job") as stream:
+        stream.append([{"id": 1, "x": 0.1, "s": {"a": 2, "b": 3}}])
+    tw.checkpoint(table)
+    cluster.proxy.mischief = refuse_rewritten_files
+    change()
+
+
+def in_catalog(table: str, where: str, **settings: str) -> int:
+    return RestCatalog("tw", **pyiceberg_settings(), **settings).load_table(table).scan(where).to_arrow().num_rows
+
+
+def test_only_readers_that_would_go_wrong_are_turned_away(
+    cluster: FrailCluster, tw: Client, spark: SparkSession
+) -> None:
+    table, counts = "stalled.changed", {"status != 'ok'": 0, "x > 0.1": 1}
+    change_and_stall(cluster, tw, table, lambda: tw.add_column(table, "status", "string"))
+    tw.widen_column(table, "x", "double")
+
+    receipt = tw.checkpoint(table)
+
+    with ThreadPoolExecutor() as threads:
+        loads = [threads.submit(in_catalog, table, "x > 0.1", **each) for each in ({}, {"warehouse": "fresh"})]
+        for where, count in counts.items():
+            assert receipt.scan(where=where).count() == tw.scan(table, where=where, base_only=True).count() == count
+            frames = (
+                read_with_spark.pinned(spark, receipt),
+                spark.table(f"tidewater.{table}"),
+                spark.table(f"fresh.{table}"),
+            )
+            assert [frame.where(where).count() for frame in frames] == [count] * 3
+        assert [type(load.exception()) for load in loads] == [ServiceUnavailableError] * 2
+    with pytest.raises(ServiceUnavailableError, match="Checkpoint again"):
+        read_with_pyiceberg.pinned(receipt)
+    with pytest.raises(ValueError, match="checkpoint-again"):
+        read_with_polars.pinned(receipt).collect()
+
+    cluster.proxy.mischief = behave
+    assert read_with_polars.pinned(readable_checkpoint(tw, table)).filter(pl.col("x") > 0.1).collect().height == 1
+    assert {where: in_catalog(table, where) for where in counts} == counts
+    with pytest.raises(ServiceUnavailableError):
+        read_with_pyiceberg.pinned(receipt)
+
+
+def test_a_dropped_column_turns_nobody_away(cluster: FrailCluster, tw: Client) -> None:
+    table = "stalled.dropped"
+    change_and_stall(cluster, tw, table, lambda: [tw.drop_column(table, column) for column in ("x", "s.a")])
+
+    receipt = tw.checkpoint(table)
+
+    assert "-v-3o-" in receipt.metadata_location
+    assert in_catalog(table, "s.b = 3") == 1
+    in_polars = read_with_polars.pinned(receipt).filter(pl.col("s").struct.field("b") == 3).collect().to_dicts()
+    assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == in_polars == [{"id": 1, "s": {"b": 3}}]
+
+
+@known("N147: in time travel, PyIceberg gives a filter's name to the column that has it now")
+def test_pyiceberg_filters_an_earlier_snapshot_of_sparks_own_table(spark: SparkSession, tmp_path: Path) -> None:
+    spark.conf.set("spark.sql.catalog.own", "org.apache.iceberg.spark.SparkCatalog")
+    spark.conf.set("spark.sql.catalog.own.type", "hadoop")
+    spark.conf.set("spark.sql.catalog.own.warehouse", str(tmp_path))
+    spark.sql("create table own.db.t using iceberg as select 7 as n, 'red' as colour")
+    spark.sql("alter table own.db.t drop column colour")
+    spark.sql("alter table own.db.t add column colour string")
+    table = StaticTable.from_metadata(str(max(tmp_path.rglob("v*.metadata.json"))))
+    first = table.snapshots()[0].snapshot_id
+    assert table.scan(snapshot_id=first).to_arrow().to_pylist() == [{"n": 7, "colour": "red"}]
+
+    with the_fault():
+        assert table.scan("colour = 'red'", snapshot_id=first).to_arrow().num_rows == 1
