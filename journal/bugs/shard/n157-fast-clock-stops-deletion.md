@@ -11,4 +11,4 @@ Dating the object itself by the store's clock was rejected: merges compare that 
 
 **Left.** Files that are discarded while the clock is ahead still wait for that later time. Going by the store's clock alone there would let one wrong `Date` delete files early. A promise that 0.3 has already stored is kept, since a receipt may name it.
 
-**Test.** `ReceiptLifeTest.aClockThatWasOnceYearsAheadHoldsUpNoLaterDeletion`, seen failing first. Its neighbour expected the fast clock's time, and now checks the time in the receipt and that the files last until then.
+**Test.** `ReceiptLifeTest.aClockThatWasOnceYearsAheadHoldsUpNoLaterDeletion`, seen failing first. Its neighbour expected the fast clock's time, and now checks the time in the receipt and that the files last until then. The finder's script passes.

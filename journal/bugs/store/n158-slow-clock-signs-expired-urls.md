@@ -8,4 +8,4 @@
 
 **Fix.** All signatures are dated by the node's clock held within what listings have shown of the store's. That also stops a fast clock from lengthening a URL's life. It costs one more reading of the clock for each request.
 
-**Test.** `SignedDateTest`, seen failing first.
+**Test.** `SignedDateTest`, seen failing first. The finder's script passes.

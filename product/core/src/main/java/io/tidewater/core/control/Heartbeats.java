@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -43,7 +44,11 @@ final class Heartbeats {
     private final ClusterLevel level;
     private final Timing timing;
     private final AtomicLongArray beatsTaken;
+    private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
     private long nextFurtherCopiesNanos;
+
+    /** Until then a write that was given up may still land. */
+    private volatile long inDoubtUntilNanos;
 
     /** This node's own key in the first bucket, while that may hold a last run's heartbeat that could not be read. */
     private volatile @Nullable String unread;
@@ -55,6 +60,7 @@ final class Heartbeats {
         this.timing = timing;
         this.beatsTaken = new AtomicLongArray(store.buckets().first());
         this.nextFurtherCopiesNanos = loop.nanoTime();
+        this.inDoubtUntilNanos = nextFurtherCopiesNanos;
     }
 
     /** Succeeds once a copy that peers read is stored. On the loop. */
@@ -76,8 +82,32 @@ final class Heartbeats {
     }
 
     private CompletableFuture<Void> writeTo(int bucket, NodeStatus status, byte[] bytes) {
-        return store.overwrite(keyIn(bucket, status.address()), bytes)
-                .thenRun(() -> beatsTaken.accumulateAndGet(bucket, status.beat(), Math::max));
+        CompletableFuture<Void> write = store.overwrite(keyIn(bucket, status.address()), bytes)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        beatsTaken.accumulateAndGet(bucket, status.beat(), Math::max);
+                    } else {
+                        inDoubtUntilNanos =
+                                loop.nanoTime() + timing.deadNodeExpiry().toNanos();
+                    }
+                });
+        underWay.add(write);
+        write.whenComplete((_, _) -> underWay.remove(write));
+        return write;
+    }
+
+    /**
+     * Deletes a stopping node's own. Late ones that then land in one bucket, while another has none, would make that other look
+     * like a copy. So if any may be late they stay, as a killed node's do.
+     */
+    CompletableFuture<Void> withdraw(String address) {
+        if (beatsTaken.length() == 1) {
+            return delete(address);
+        }
+        CompletableFuture<Void> ended = Futures.allOf(underWay.toArray(CompletableFuture[]::new));
+        return loop.cancelAfter(timing.failureTimeout(), ended)
+                .handle((_, failure) -> failure == null && loop.nanoTime() - inDoubtUntilNanos >= 0)
+                .thenCompose(settled -> settled ? delete(address) : Futures.done());
     }
 
     /**

@@ -15,6 +15,7 @@ import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.store.RefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,7 +107,7 @@ public final class Membership {
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
     public CompletableFuture<Integer> join(ClusterFile cluster) {
         NewBuckets.watch(env, cluster);
-        return beat().exceptionally(_ -> null)
+        return beat().exceptionallyCompose(Membership::unlessRefused)
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
@@ -114,6 +115,14 @@ public final class Membership {
                     joined = true;
                     return restarts;
                 });
+    }
+
+    /** Peers take a node without a heartbeat for a stranger, and the two sides would then take each other's shards for ever. */
+    private static CompletableFuture<Void> unlessRefused(Throwable failure) {
+        return TidewaterException.from(failure).getCause() instanceof RefusedException refusal
+                ? Futures.failed(new TidewaterException(
+                        ErrorCode.BAD_REQUEST, "the store refuses this node's heartbeat: " + refusal.getMessage()))
+                : Futures.done();
     }
 
     public CompletableFuture<Void> leave() {
@@ -129,7 +138,7 @@ public final class Membership {
                         (_, failure) ->
                                 failure == null && inherited != null && inherited.state() == Future.State.SUCCESS,
                         loop)
-                .thenCompose(kept -> kept ? heartbeats.delete(address) : Futures.done());
+                .thenCompose(kept -> kept ? heartbeats.withdraw(address) : Futures.done());
     }
 
     /** Learns what the last run of this node left, and stores the positions in its heartbeat as marks. */

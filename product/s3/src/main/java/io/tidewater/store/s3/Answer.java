@@ -130,11 +130,15 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
                     .formatted(headers.get("x-amz-request-id"), headers.get("x-amz-id-2", "no extended id")));
         }
         // S3 gives a body that came too slowly a 400, and a race between conditional writes a 409.
+        // A bucket that is full or shut is so for every node, like one that is down.
+        String code = text(error, "Code");
         boolean passing = status < 300
                 || status >= 500
                 || status == 408
                 || status == 409
-                || text(error, "Code").equals("RequestTimeout")
+                || code.equals("RequestTimeout")
+                || code.endsWith("QuotaExceeded")
+                || code.equals("AllAccessDisabled")
                 || millisToSignBy().isPresent();
         return passing ? new IOException(words.toString()) : new RefusedException(words.toString());
     }

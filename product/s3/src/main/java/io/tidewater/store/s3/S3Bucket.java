@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -52,6 +53,7 @@ final class S3Bucket implements Bucket {
     private final String root;
 
     private final StoreClock clock = new StoreClock();
+    private final SpentVersions versions = new SpentVersions(this::deleteVersion);
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
@@ -77,7 +79,18 @@ final class S3Bucket implements Bucket {
     @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
         var put = new Put(key, bytes);
-        return read(host.sendPromptly(put::always, bytes), put::stored);
+        List<String> earlier = versions.soFar(key);
+        return read(host.sendPromptly(put::always, bytes), answer -> {
+            Void done = put.stored(answer);
+            versions.replace(key, earlier, answer);
+            return done;
+        });
+    }
+
+    private CompletableFuture<Answer> deleteVersion(String key, String version) {
+        String query = "versionId=" + SigningKey.encode(version);
+        Supplier<HttpRequest> request = () -> signer.sign(HttpMethod.DELETE, pathOf(key), query, headers());
+        return read(host.sendPromptly(request, NO_BODY), answer -> answer).orTimeout(5, TimeUnit.SECONDS);
     }
 
     @Override

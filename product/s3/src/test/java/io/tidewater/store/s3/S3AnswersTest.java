@@ -2,13 +2,16 @@ package io.tidewater.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.ThrottledException;
@@ -17,6 +20,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -238,6 +242,22 @@ class S3AnswersTest {
 
     private static Answer page(String elements) {
         return new Answer(200, "<ListBucketResult>" + elements + "</ListBucketResult>");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "400, XMinioAdminBucketQuotaExceeded, true",
+        "403, QuotaExceeded, true",
+        "403, AllAccessDisabled, true",
+        "403, AccessDenied, false"
+    })
+    void aNodeStartsWithoutABucketThatIsFullOrShutForEveryone(int status, String code, boolean isOutage) {
+        script.addAll(Collections.nCopies(8, new Answer(status, ERROR.replace("InternalError", code))));
+
+        assertThatThrownBy(() -> new BlockingBucket(bucket).get("k"))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class,
+                        failure -> assertThat(BlockingBucket.isOutage(failure)).isEqualTo(isOutage));
     }
 
     private void answer(HttpExchange exchange) throws IOException {
