@@ -132,8 +132,8 @@ final class RollbackDetector {
 
     /**
      * A predecessor may have written the link, so it is known by what it says and not by its bytes. One in a bucket that the
-     * log has left may be slow to read. So it is read only if the segment has stood empty, as it does while its owner is paused,
-     * and has only a grace to answer in. An accepted loss leaves a marker in every other bucket.
+     * log has left may be slow to read. So it is read only if the segment has stood empty, as it does while its owner is paused.
+     * Silence is no consent, so writes then wait for that bucket. An accepted loss leaves a marker in every other bucket.
      */
     private LongFunction<CompletableFuture<Void>> checkOfLink(LogState state) {
         LogPlace place = state.chain().placeOf(state.position());
@@ -154,19 +154,12 @@ final class RollbackDetector {
         return place.segment().folderOf(shard).equals(folder)
                 ? check
                 : end -> hasStoodEmpty()
-                        ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), unlessSilent(check.apply(end)))
+                        ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), check.apply(end))
                         : requireNoSuccessor(env.store(), folder, end);
     }
 
     private boolean hasStoodEmpty() {
         return Objects.requireNonNullElseGet(firstStoredNanos, env.loop()::nanoTime) - beganNanos >= INTERVAL.toNanos();
-    }
-
-    private CompletableFuture<Void> unlessSilent(CompletableFuture<Void> check) {
-        return env.loop()
-                .cancelAfter(Replay.GRACE, check)
-                .exceptionallyCompose(failure ->
-                        TidewaterException.from(failure) instanceof Broken ? Futures.failed(failure) : Futures.done());
     }
 
     private LongFunction<CompletableFuture<Void>> readBack(

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -122,8 +123,9 @@ class WokenChildTest {
         assertTakesNoRowOnWaking(Fate.FAILS);
     }
 
-    @Test
-    void norDoesOneWhoseOwnerWasPausedBetweenAMoveAndItsNextWrite() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneWhoseOwnerWasPausedBetweenAMoveAndItsNextWrite(boolean stillSlow) {
         serveChild();
         var writer = story.await(story.client.open(TABLE, "mover"));
         story.pass(30);
@@ -143,7 +145,9 @@ class WokenChildTest {
         long acknowledged = node.count(Counters.Count.APPENDS);
         pauseAndRestore();
         story.pass(10);
-        slow.lift();
+        if (!stillSlow) {
+            slow.lift();
+        }
         first.lift();
 
         node.wake();
