@@ -149,3 +149,13 @@ def test_a_token_that_loses_its_rights_loses_the_requests_that_it_has_begun(secu
         sound.send(bodies["rows"])
         assert json.load(sound.getresponse())["rows"] == 1
         assert tw.scan("web.notes").count() == 40_001
+
+
+def test_an_emptied_file_of_authorities_keeps_no_client_out(secured: Secured) -> None:
+    authorities = secured.folder / "tls-ca"
+    (kept := secured.folder / "clients-ca").write_bytes(authorities.read_bytes())
+    authorities.write_text("")
+    secured.await_log("Cannot reload", "tls-ca")
+
+    with tidewater.connect(secured.url, token=OLD, ca_file=kept) as tw:
+        assert tw.list_tables() == []

@@ -3,7 +3,6 @@ package io.tidewater.server;
 import static io.tidewater.server.settings.ServerSettings.invalid;
 
 import io.tidewater.client.http.HttpOptions;
-import io.tidewater.client.http.HttpTransport;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Tokens;
 import io.tidewater.server.http.Connections;
@@ -31,6 +30,7 @@ final class Exposure {
     private final Map<Path, String> textsAtStart = new HashMap<>();
     private final @Nullable PemKeyCertOptions tls;
     private volatile @Nullable Tokens tokens;
+    private volatile HttpOptions trusting;
     private @Nullable HttpOptions towardsPeers;
 
     Exposure(ServerSettings settings) {
@@ -41,6 +41,8 @@ final class Exposure {
                 .map(file -> Tokens.parse(file, textAtStart(file)))
                 .orElse(null);
         settings.find(Options.TLS_CA).ifPresent(this::textAtStart);
+        trusting =
+                HttpOptions.defaults().withCaFile(settings.find(Options.TLS_CA).orElse(null));
         tls = settings.find(Options.TLS_CERT)
                         .or(() -> settings.find(Options.TLS_KEY))
                         .isEmpty()
@@ -98,9 +100,7 @@ final class Exposure {
     synchronized HttpOptions towardsPeers(String address) {
         if (towardsPeers == null) {
             Tokens known = tokens;
-            towardsPeers = HttpOptions.defaults()
-                    .withToken(known == null ? null : known.nodeToken())
-                    .withCaFile(settings.find(Options.TLS_CA).orElse(null))
+            towardsPeers = trusting.withToken(known == null ? null : known.nodeToken())
                     .withHeader("Tidewater-Routing", "direct")
                     .withHeader("Tidewater-Node", address);
         }
@@ -121,7 +121,7 @@ final class Exposure {
         settings.find(Options.TLS_CA)
                 .ifPresent(file -> follow(watch, List.of(file), _ -> {
                     // Fails if the file holds no certificates.
-                    new HttpTransport(HttpOptions.defaults().withCaFile(file)).close();
+                    trusting = HttpOptions.defaults().withCaFile(file);
                     renewTowardsPeers();
                 }));
         if (tls != null) {

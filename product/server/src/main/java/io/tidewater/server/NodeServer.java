@@ -333,7 +333,7 @@ public final class NodeServer implements AutoCloseable {
 
     private static DiskPackCache openCache(ServerSettings settings, Path directory) {
         try {
-            return new DiskPackCache(directory.resolve("packs"), settings.get(Options.CACHE_SIZE));
+            return new DiskPackCache(directory.resolve("packs"), () -> settings.get(Options.CACHE_SIZE));
         } catch (IOException e) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "cannot keep a cache in " + directory + " (" + e + "): set --dir", e);

@@ -10,25 +10,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token sent as a bearer token
  * @param caFile PEM certificates to trust for {@code https} addresses, in place of the JDK's
+ * @param authorities what that file held when it was given
  * @param headers sent with every request
  */
-public record HttpOptions(@Nullable String token, @Nullable Path caFile, Map<String, String> headers) {
+public record HttpOptions(
+        @Nullable String token,
+        @Nullable Path caFile,
+        @Nullable Tls authorities,
+        Map<String, String> headers) {
     public static HttpOptions defaults() {
-        return new HttpOptions(null, null, Map.of());
+        return new HttpOptions(null, null, null, Map.of());
     }
 
     public HttpOptions withToken(@Nullable String bearer) {
-        return new HttpOptions(bearer, caFile, headers);
+        return new HttpOptions(bearer, caFile, authorities, headers);
     }
 
+    /** Reads the PEM certificates now, so that what becomes of the file later does not matter. */
     public HttpOptions withCaFile(@Nullable Path file) {
-        return new HttpOptions(token, file, headers);
+        return new HttpOptions(token, file, file == null ? null : new Tls(file), headers);
     }
 
     public HttpOptions withHeader(String name, String value) {
         var all = new TreeMap<>(headers);
         all.put(name, value);
-        return new HttpOptions(token, caFile, all);
+        return new HttpOptions(token, caFile, authorities, all);
     }
 
     /** Leaves the token out. */

@@ -61,7 +61,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
         this.latest = latest;
         options = latest.get();
         headers = headersOf(options);
-        sockets = new Sockets(scheduler.loop(), channels, options.caFile());
+        sockets = new Sockets(scheduler.loop(), channels, options.authorities());
         links = new Links(
                 (address, receiver) -> new NodeSocket(address, sockets, currentHeaders(), receiver), scheduler);
         requests = new Requests(sockets);
@@ -85,14 +85,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
         HttpOptions now = latest.get();
         if (now != options) {
             headers = headersOf(now);
-            try {
-                if (now.caFile() != null) {
-                    sockets.secureWith(new Tls(now.caFile()));
-                }
-                options = now;
-            } catch (TidewaterException unreadable) {
-                // The file is being written again. The next connection tries it, and this one trusts what the last did.
+            if (now.authorities() != null) {
+                sockets.secureWith(now.authorities());
             }
+            options = now;
         }
         return headers;
     }

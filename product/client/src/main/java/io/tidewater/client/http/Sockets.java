@@ -34,16 +34,14 @@ final class Sockets {
 
     private final EventLoop loop;
     private final ChannelFactory<? extends Channel> channels;
-    private final @Nullable Path caFile;
     private final Set<Channel> open = new HashSet<>();
     private volatile @Nullable Tls tls;
     private boolean closed;
 
-    Sockets(EventLoop loop, ChannelFactory<? extends Channel> channels, @Nullable Path caFile) {
+    Sockets(EventLoop loop, ChannelFactory<? extends Channel> channels, @Nullable Tls tls) {
         this.channels = channels;
         this.loop = loop;
-        this.caFile = caFile;
-        this.tls = caFile == null ? null : new Tls(caFile);
+        this.tls = tls;
     }
 
     void secureWith(Tls other) {
@@ -57,7 +55,7 @@ final class Sockets {
     /** Completes on the loop, or fails with a {@link TidewaterException}. Cancelling it gives the socket up. */
     CompletableFuture<Channel> connect(String address, Endpoint endpoint) {
         if (endpoint.secure() && tls == null) {
-            tls = new Tls(caFile);
+            tls = new Tls((Path) null);
         }
         var connected = new CompletableFuture<Channel>();
         if (NetUtil.isValidIpV4Address(endpoint.host())) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Checks each node's certificate and host name, in BoringSSL if Netty's build of it is on the class path. It is a class
  * apart so that plain HTTP never loads it.
  */
-final class Tls {
+public final class Tls {
     private final SslContext context;
 
     Tls(@Nullable Path caFile) {

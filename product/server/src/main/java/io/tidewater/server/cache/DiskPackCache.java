@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,15 +88,16 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
      * Takes the directory for this process alone, and removes the packs that an earlier run left there. If the disk does not
      * allow that, or hangs, the cache holds nothing.
      *
+     * @param capacity may ask the disk too
      * @throws IOException if another node has the directory
      */
-    public DiskPackCache(Path directory, long capacity) throws IOException {
+    public DiskPackCache(Path directory, LongSupplier capacity) throws IOException {
         this.directory = directory;
         this.disk = new DiskCalls();
         var isAnothers = new AtomicBoolean();
         this.lock = disk.get(() -> take(directory, isAnothers), Optional.<FileChannel>empty())
                 .orElse(null);
-        this.capacity = lock == null ? -1 : capacity;
+        this.capacity = lock == null ? -1 : disk.get(capacity::getAsLong, -1L);
         if (isAnothers.get()) {
             disk.close();
             throw new IOException("another node is using " + directory);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -43,6 +44,16 @@ public record Kind<T>(String unit, String expected, Function<String, T> parser, 
             "a duration such as 250ms, 30s, 10m or 1h",
             text -> Duration.ofMillis(Math.min(quantity(text, MILLIS), LONGEST_MILLIS)),
             time -> inLargestUnit(time.toMillis(), MILLIS));
+
+    /** S3 refuses a signature that is to last longer. */
+    static final Kind<Duration> LIFE_OF_A_URL = new Kind<>(
+            "DURATION",
+            "a duration from 1s to 7d",
+            text -> Optional.of(DURATION.parser().apply(text))
+                    .filter(life -> life.toSeconds() >= 1 && life.compareTo(Duration.ofDays(7)) <= 0)
+                    .orElseThrow(IllegalArgumentException::new),
+            time -> inLargestUnit(time.toMillis(), MILLIS));
+
     static final Kind<HostAndPort> ADDRESS =
             new Kind<>("HOST:PORT", "an address such as 127.0.0.1:7400", Kind::address);
 

@@ -97,9 +97,9 @@ public final class Options {
             "Whether a scan may send a job to the store for a table's files. If not, they pass through the node.");
     public static final Setting<Duration> URL_LIFE = add(
             "url-life",
-            Kind.DURATION,
+            Kind.LIFE_OF_A_URL,
             "5m",
-            "How long a signed URL reads its file. A client that is later asks for another.");
+            "How long a signed URL reads its file, up to 7d. A client that is later asks for another.");
     public static final Setting<Duration> DRAIN_TIMEOUT = add(
             "drain-timeout",
             Kind.DURATION,

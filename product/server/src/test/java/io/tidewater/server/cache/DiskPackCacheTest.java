@@ -23,7 +23,7 @@ class DiskPackCacheTest {
 
     @Test
     void givesRangesBackAndForgetsTheOldestWhenFull() throws IOException {
-        try (var cache = new DiskPackCache(dir, 2_500_000)) {
+        try (var cache = new DiskPackCache(dir, () -> 2_500_000)) {
             for (int i = 0; i < 3; i++) {
                 cache.put("objects/" + i, pack(i, 1_000_000));
             }
@@ -42,7 +42,7 @@ class DiskPackCacheTest {
     @Test
     void aPackIsFlushedToDiskButNotOnItsWritersThread() throws Exception {
         var flusher = new CompletableFuture<Long>();
-        try (var cache = new DiskPackCache(dir, 1000);
+        try (var cache = new DiskPackCache(dir, () -> 1000);
                 var recording = new RecordingStream()) {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.onEvent(force -> {
@@ -61,7 +61,7 @@ class DiskPackCacheTest {
 
     @Test
     void aSparePackDisplacesNoneAndGoesFirst() throws IOException {
-        try (var cache = new DiskPackCache(dir, 250)) {
+        try (var cache = new DiskPackCache(dir, () -> 250)) {
             cache.put("own", pack(0, 100));
             assertThat(cache.wantsSpare("own", 100)).isFalse();
             assertThat(cache.wantsSpare("spare", 100)).isTrue();
@@ -83,7 +83,7 @@ class DiskPackCacheTest {
         Files.writeString(dir.resolve("1.pack"), "from an earlier run");
         Path other = Files.writeString(dir.resolve("notes.txt"), "somebody's");
 
-        try (var _ = new DiskPackCache(dir, 100)) {
+        try (var _ = new DiskPackCache(dir, () -> 100)) {
             assertThat(packFiles()).isEmpty();
             assertThat(other).exists();
         }
@@ -91,7 +91,7 @@ class DiskPackCacheTest {
 
     @Test
     void troubleWithTheDiskOnlyMeansMisses() throws IOException {
-        try (var cache = new DiskPackCache(dir, 1000)) {
+        try (var cache = new DiskPackCache(dir, () -> 1000)) {
             cache.put("cut", pack(0, 100));
             Files.write(packFiles().getFirst(), new byte[10]);
             // A directory where the next file should go makes the write fail, as a full disk would.
@@ -106,7 +106,7 @@ class DiskPackCacheTest {
 
     @Test
     void anInterruptedReaderDoesNotSpoilThePackForOthers() throws IOException {
-        try (var cache = new DiskPackCache(dir, 1000)) {
+        try (var cache = new DiskPackCache(dir, () -> 1000)) {
             cache.put("pack", pack(0, 100));
             Thread.currentThread().interrupt();
             cache.read("pack", 0, 100);
@@ -118,7 +118,7 @@ class DiskPackCacheTest {
 
     @Test
     void rangesThatAreReadTogetherHitOrMissEachByItself() throws IOException {
-        try (var cache = new DiskPackCache(dir, 1000)) {
+        try (var cache = new DiskPackCache(dir, () -> 1000)) {
             cache.put("pack", pack(0, 100));
             var ranges =
                     List.of(new PackRange("absent", 0, 1), new PackRange("pack", 0, 100), new PackRange("pack", 99, 2));
@@ -135,7 +135,7 @@ class DiskPackCacheTest {
     @Test
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aDiskThatHangsOnlyMakesMissesUntilItAnswersAgain() throws Exception {
-        try (var cache = new DiskPackCache(dir, 1000)) {
+        try (var cache = new DiskPackCache(dir, () -> 1000)) {
             cache.put("stuck", pack(0, 100));
             Path file = packFiles().getFirst();
             Files.delete(file);
@@ -164,7 +164,7 @@ class DiskPackCacheTest {
                         .waitFor())
                 .isZero();
 
-        try (var cache = new DiskPackCache(dir, 1000)) {
+        try (var cache = new DiskPackCache(dir, () -> 1000)) {
             cache.put("pack", pack(0, 100));
 
             assertThat(cache.holds("pack")).isFalse();
@@ -173,11 +173,11 @@ class DiskPackCacheTest {
 
     @Test
     void twoNodesThatComeToShareAFolderNeverTouchEachOthersPacks() throws IOException {
-        try (var first = new DiskPackCache(dir, 1000)) {
+        try (var first = new DiskPackCache(dir, () -> 1000)) {
             first.put("payments", pack(0, 100));
             Files.delete(packFiles().getFirst());
             Files.delete(dir.resolve("lock"));
-            try (var second = new DiskPackCache(dir, 1000)) {
+            try (var second = new DiskPackCache(dir, () -> 1000)) {
                 second.put("clicks", pack(1, 100));
 
                 assertThat(first.read("payments", 0, 100)).isEmpty();
@@ -189,7 +189,7 @@ class DiskPackCacheTest {
     @Test
     void aRangeIsThePacksOwnBytesOrAMissWhateverIsWrittenOverItsOpenFile() throws IOException {
         var random = new Random(1);
-        try (var cache = new DiskPackCache(dir, 1_000_000)) {
+        try (var cache = new DiskPackCache(dir, () -> 1_000_000)) {
             for (int round = 0; round < 200; round++) {
                 byte[] pack = pack(round, 1 + random.nextInt(70_000));
                 int cut = random.nextInt(pack.length);

@@ -98,6 +98,8 @@ class ServerSettingsTest {
     @Test
     void aBadValueSaysWhatToWriteAndIsNotRepeated() {
         Map.of(
+                        "url-life",
+                        "8d",
                         "gather",
                         "100",
                         "cache-size",
