@@ -1,20 +1,22 @@
 """A loss takes nothing more than it named, and leaves a table that agrees with itself."""
 
+import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
 
 from frail import FrailCluster
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S
 from repairs import NO_PACKS, TABLE, Writer, create, delete, post, shards_of, stop_nodes
 from test_accept_loss import AWAY
-from test_backup import NEW, VAULT, connect, refusal, serve
+from test_backup import NEW, VAULT, connect, kill_at, refusal, serve
 
 
 @contextmanager
-def lost_by_the_home(cluster: FrailCluster) -> Iterator[None]:
-    """Ends with every node stopped."""
-    log = f"^shards/{shards_of(cluster)[0]}/log/"
+def lost_from_the_log(cluster: FrailCluster, tablet: int = 0) -> Iterator[None]:
+    """The log of that tablet's shard loses all that the block adds. Ends with every node stopped."""
+    log = f"^shards/{shards_of(cluster)[tablet]}/log/"
     kept = set(cluster.keys(log))
     yield
     stop_nodes(cluster)
@@ -26,7 +28,7 @@ def test_no_backup_replaces_one_from_before_an_accepted_loss(frail: FrailCluster
     create(frail, "--tablets", "2")
     Writer(frail, AWAY).append("only in the backup")
     frail.run("backup", "--to", VAULT)
-    with lost_by_the_home(frail):
+    with lost_from_the_log(frail):
         post(frail, f"{TABLE}/checkpoint")
 
     said = frail.run("accept-loss", "--yes").stdout
@@ -45,7 +47,7 @@ def test_a_retention_does_not_come_back_with_a_shortened_log(frail: FrailCluster
     frail.start_nodes(*NO_PACKS)
     frail.run("table", "create", TABLE, "--columns", "at date")
     retention = frail.json("table", "retention", TABLE, "--column", "at", "--keep", "8d", "--yes")["retention"]
-    with lost_by_the_home(frail):
+    with lost_from_the_log(frail):
         frail.run("table", "retention", TABLE, "--off")
 
     if remedy == "restore":
@@ -67,7 +69,7 @@ def test_receipts_have_the_columns_that_only_another_tablet_remembered(frail: Fr
         with client.stream(TABLE, AWAY) as stream:
             stream.append([{"price": 120, "net": 100, "card": "secret"}])
         client.checkpoint(TABLE)
-        with lost_by_the_home(frail):
+        with lost_from_the_log(frail):
             client.drop_column(TABLE, "card")
             client.rename_column(TABLE, "price", "gross")
             client.rename_column(TABLE, "net", "price")
@@ -108,10 +110,71 @@ def test_a_job_that_has_read_lost_rows_is_told_where_its_input_ends(frail: Frail
     writer = Writer(frail)
     writer.append("kept")
     restored = post(frail, f"{TABLE}/checkpoint")["position"]
-    with lost_by_the_home(frail), connect(frail) as client, client.transaction(output, "job") as out:
+    with lost_from_the_log(frail), connect(frail) as client, client.transaction(output, "job") as out:
         writer.append("lost")
         out.commit(client.checkpoint(TABLE).position)
 
     (ahead,) = frail.json("accept-loss", "--dry-run")["cursors_ahead"]
 
     assert (ahead["table"], ahead["input"], ahead["input_position"]) == (output, TABLE, restored)
+
+
+def test_a_lost_removal_of_a_tablet_costs_neither_its_home_nor_the_next_table_anything(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    _, away = create(frail, "--tablets", "2")
+    with lost_from_the_log(frail, tablet=1):
+        frail.run("table", "drop", TABLE, "--yes")
+        create(frail, "--tablets", "2")
+
+    report = frail.json("accept-loss", "--yes")
+
+    assert ([loss["shard"] for loss in report["accepted"]], report["tables_gone"]) == ([away], [])
+
+
+def test_a_run_that_is_killed_leaves_its_report_to_the_next(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    home, _ = create(frail, "--tablets", "2")
+    for _ in range(2):
+        post(frail, f"{TABLE}/rows", b'{"note": "one for each tablet"}')
+    with lost_from_the_log(frail):
+        post(frail, f"{TABLE}/checkpoint")
+
+    kill_at(frail, f"/frail/shards/{home}/snapshots/", "accept-loss", "--yes")
+
+    assert frail.json("accept-loss", "--yes").get("tables_with_holes") == [TABLE]
+    assert frail.json("accept-loss", "--dry-run") == {"accepted": []}
+
+
+def stage_across_the_loss_of_a_column(frail: FrailCluster, launcher: str) -> tuple[bytes, str, str]:
+    """Gives the task's errors, and the pinned names of a version that is kept and of one that is lost."""
+    frail.start_nodes(*NO_PACKS)
+    create(frail)
+    with connect(frail) as client:
+        client.add_column(TABLE, "name", "string")
+        Writer(frail).append("kept")
+        kept = client.checkpoint(TABLE).pinned_name
+        with lost_from_the_log(frail):
+            client.add_column(TABLE, "email", "string")
+            undone = client.checkpoint(TABLE).pinned_name
+            stage = ("transaction", "stage", TABLE, "-", "--format", "jsonl")
+            task = subprocess.Popen(
+                [launcher, *stage], env=CLEAN_ENV | frail.env, stdin=subprocess.PIPE, stderr=subprocess.PIPE
+            )
+            assert task.stdin
+            # It takes these from the pipe only once it has read the table.
+            task.stdin.write(b'{"email": "someone@example.com"}\n' * 100_000)
+    with task:
+        frail.run("accept-loss", "--yes")
+        frail.start_nodes()
+        with connect(frail) as client:
+            client.add_column(TABLE, "country", "string")
+
+        return task.communicate(timeout=PATIENCE_S)[1], kept, undone
+
+
+def test_no_value_of_a_lost_column_shows_in_the_next_one_that_is_added(frail: FrailCluster) -> None:
+    errors, kept, undone = stage_across_the_loss_of_a_column(frail, LAUNCHER)
+
+    assert b"stage it again" in errors
+    assert post(frail, f"{undone}/scan", b"{}")["code"] == "no_such_table"
+    assert post(frail, f"{kept}/scan", b"{}")["note"] == "kept"

@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 import threading
 from collections import Counter
@@ -81,6 +82,20 @@ def held_at(
     finally:
         proxy.mischief = behave
         released.set()
+
+
+@contextmanager
+def paused_at(
+    cluster: FrailCluster, matches: Callable[[StoreRequest], bool], *command: str
+) -> Iterator[subprocess.Popen]:
+    """The same, but the command cannot send that request again, and other commands can."""
+    with held_at(cluster, matches, *command) as process:
+        process.send_signal(signal.SIGSTOP)
+        try:
+            cluster.proxy.mischief = behave
+            yield process
+        finally:
+            process.send_signal(signal.SIGCONT)
 
 
 def kill_at(cluster: FrailCluster, path: str, *command: str, on: FrailCluster | None = None) -> None:

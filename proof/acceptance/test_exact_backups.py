@@ -1,10 +1,13 @@
 """A backup that exits with 0 can be restored, and a restore that does is exact."""
 
+import json
+
 import pytest
 
 from frail import FrailCluster
+from harness import PATIENCE_S
 from repairs import NO_PACKS, TABLE, Writer, create, delete, notes, post, stop_nodes
-from test_backup import NEW, VAULT, connect, keys, kill_at, objects, on_key, refusal, serve
+from test_backup import NEW, VAULT, connect, keys, kill_at, objects, on_key, paused_at, refusal, serve
 
 CLUSTER = "s3://lake/frail"
 BACK_UP = ("backup", "--to", VAULT)
@@ -111,3 +114,19 @@ def test_a_restore_says_what_falling_back_to_an_earlier_version_costs(frail: Fra
     frail.run(*restore, "--yes")
     frail.on_object("PUT", version, content)
     assert "went on without" in refusal(frail, *restore)
+
+
+def test_a_part_that_a_later_backup_has_as_rows_is_restored_from_that(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    with connect(frail) as client, client.transaction(TABLE, "load") as out:
+        part = client.stage(TABLE, [{"note": "staged"}])
+        frail.run(*BACK_UP)
+        out.commit("done", parts=[part])
+    restore = ("restore", "--from", VAULT, "--store", NEW, "--json")
+
+    with paused_at(frail, lambda request: request.path.endswith("files.list"), *restore) as slow:
+        frail.run(*BACK_UP)
+
+    report = json.loads(slow.communicate(timeout=PATIENCE_S)[0])
+    assert (report["rows"], report["losses"]) == (1, [])

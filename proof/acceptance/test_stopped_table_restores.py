@@ -1,7 +1,6 @@
 """However a restore of one table was stopped, the next gives what a first would, or refuses."""
 
 import json
-import signal
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -11,10 +10,10 @@ import pyarrow as pa
 import pytest
 import tidewater
 
-from frail import FrailCluster, StoreRequest, behave
+from frail import FrailCluster, StoreRequest
 from harness import PATIENCE_S
 from repairs import post, stop_nodes
-from test_backup import connect, held_at, keys, on_key, refusal
+from test_backup import connect, held_at, keys, on_key, paused_at, refusal
 from test_posted_rows import answer_to
 
 TABLE = "shop.orders"
@@ -143,13 +142,8 @@ def test_a_restore_goes_on_with_a_later_backup_and_leaves_nothing_of_a_damaged_o
         work_a_day(frail, client, TABLE, 2)
         client.delete(TABLE, "id = 20")
 
-    with held_at(frail, reads_rows, *restore(MONDAY, "shop.copy"), "--json") as slow:
-        slow.send_signal(signal.SIGSTOP)
-        try:
-            frail.proxy.mischief = behave
-            frail.run("backup", "--to", MONDAY)
-        finally:
-            slow.send_signal(signal.SIGCONT)
+    with paused_at(frail, reads_rows, *restore(MONDAY, "shop.copy"), "--json") as slow:
+        frail.run("backup", "--to", MONDAY)
 
     said, complaint = slow.communicate(timeout=PATIENCE_S)
     assert slow.returncode == 0, complaint

@@ -95,7 +95,7 @@ public final class AcceptLossCommand extends Action {
                 terminal,
                 fieldsOf(plan, "accepted", plan.losses()),
                 "Done. Start the nodes, and let writers open their streams again."
-                        + (plan.losses().isEmpty() && plan.barred().isEmpty()
+                        + (plan.losses().isEmpty() && !plan.cutShort()
                                 ? ""
                                 : "\nBack up to a new prefix from now on. Earlier backups may hold the lost rows, so none is replaced."));
     }
@@ -122,7 +122,7 @@ public final class AcceptLossCommand extends Action {
         }
         plan.closed().forEach(shard -> deeds.add("record again that shard " + shard + " has split"));
         plan.unfenced().forEach(key -> deeds.add("replace the old claim " + key + ", which held no rows"));
-        if (!plan.barred().isEmpty()) {
+        if (plan.cutShort()) {
             deeds.add("finish a run that was cut short");
         }
         return deeds;

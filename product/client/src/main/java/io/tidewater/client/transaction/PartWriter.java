@@ -69,6 +69,7 @@ public final class PartWriter {
                 operation -> operation
                         .call(new Call.BringColumns(table, columns))
                         .thenApply(reply -> {
+                            requireSameHistory(table, reply.definition());
                             table = reply.definition();
                             return schema();
                         }));
@@ -107,7 +108,30 @@ public final class PartWriter {
                         .all(underWay.stream()
                                 .map(batch -> operation.adopt(batch).thenRun(() -> {}))
                                 .toList())
+                        .thenCompose(done -> confirmHistory(operation, table, token))
                         .thenApply(done -> part));
+    }
+
+    /**
+     * Batches name their schema by its number, and an accepted loss can give that to another. It fences holders and forgets staged
+     * parts, which leaves a part without a holder that is sent afterwards. So once that is stored, the table is read again.
+     */
+    static CompletableFuture<Void> confirmHistory(Caller caller, TableDefinition read, long token) {
+        return token != 0 || read.schemaId() == 0
+                ? Futures.done()
+                : caller.call(new Call.DescribeTable(read.name()))
+                        .thenAccept(now -> requireSameHistory(read, now.definition()));
+    }
+
+    private static void requireSameHistory(TableDefinition read, TableDefinition now) {
+        if (now.id().equals(read.id())
+                && (now.schemaId() < read.schemaId()
+                        || !now.upTo(read.schemaId()).schemas().equals(read.schemas()))) {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT,
+                    "an accepted loss has undone columns of " + read.name()
+                            + " that this part was written for: stage it again");
+        }
     }
 
     /** Stops sending. What is staged needs no cleaning up. */

@@ -85,7 +85,8 @@ public final class Transactions {
                 caller,
                 operation -> operation
                         .call(batchOfPart(table, id, token, 0, table.schemaId(), format, rows))
-                        .thenApply(stored -> new Part(id, stored.nextOffset() == 0 ? 0 : 1)));
+                        .thenCompose(stored -> PartWriter.confirmHistory(operation, table, token)
+                                .thenApply(done -> new Part(id, stored.nextOffset() == 0 ? 0 : 1))));
     }
 
     /** The table's transactions, by name. */

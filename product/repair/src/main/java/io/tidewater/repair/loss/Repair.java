@@ -58,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  * every new state, copies what it gives up, and only then stores the states. Its methods block.
  */
 public final class Repair {
-    /** Copies of what was given up. Nothing reads or deletes them. */
+    /** Copies of what was given up. No node reads or deletes them. */
     public static final String GIVEN_UP = "given-up/";
 
     private static final int AT_ONCE = 32;
@@ -81,6 +81,7 @@ public final class Repair {
      * @param retentions those that will be turned off
      * @param defaultRetentions the same, by namespace
      * @param cursorsAhead those that hold a position which is given up
+     * @param cutShort whether an earlier run did not end. The tables that it named are named again
      */
     public record Plan(
             List<Loss> losses,
@@ -95,10 +96,12 @@ public final class Repair {
             SortedMap<TableName, String> unreadable,
             SortedMap<TableName, Retention.ByName> retentions,
             SortedMap<String, Retention.ByName> defaultRetentions,
-            List<CursorAhead> cursorsAhead) {}
+            List<CursorAhead> cursorsAhead,
+            boolean cutShort) {}
 
     private final ObjectStore store;
     private final Lake lake;
+    private final UnfinishedRuns unfinishedRuns;
     private final BaseFiles baseFiles;
     private final List<ShardId> roots;
     private final long nowMillis;
@@ -113,6 +116,7 @@ public final class Repair {
     Repair(ObjectStore store, Lake lake, Function<BaseTable, CompletableFuture<List<String>>> keysOf, long nowMillis) {
         this.store = store;
         this.lake = lake;
+        this.unfinishedRuns = new UnfinishedRuns(store);
         this.baseFiles = new BaseFiles(store, keysOf);
         this.roots = new ShardMap(await(ClusterFile.open(store)).roots()).shards();
         this.nowMillis = nowMillis;
@@ -149,8 +153,21 @@ public final class Repair {
         var vanished = new TreeSet<>(tables);
         vanished.removeAll(tablesIn(shards.stream()));
         vanished.addAll(mending.vanished());
+        var holed = new TreeSet<>(mending.holed());
+        var ahead = new TreeSet<>(mending.ahead());
+        var retentions = new TreeMap<>(mending.retentions());
+        var defaultRetentions = new TreeMap<>(mending.defaultRetentions());
+        List<UnfinishedRuns.Report> earlier = unfinishedRuns.fetch();
+        for (UnfinishedRuns.Report report : earlier) {
+            tables.addAll(report.tables());
+            vanished.addAll(report.vanished());
+            holed.addAll(report.holed());
+            ahead.addAll(report.ahead());
+            report.retentions().forEach(retentions::putIfAbsent);
+            report.defaultRetentions().forEach(defaultRetentions::putIfAbsent);
+        }
         var cursors = new Cursors();
-        if (!losses.isEmpty()) {
+        if (!losses.isEmpty() || !earlier.isEmpty()) {
             tabletsIn(shards.stream()).forEach(cursors::add);
         }
         return new Plan(
@@ -162,13 +179,14 @@ public final class Repair {
                         .toList(),
                 tables,
                 vanished,
-                mending.holed(),
-                mending.ahead(),
+                holed,
+                ahead,
                 stopped,
                 unreadable(shards),
-                mending.retentions(),
-                mending.defaultRetentions(),
-                cursors.ahead());
+                retentions,
+                defaultRetentions,
+                cursors.ahead(),
+                !earlier.isEmpty() || !unfinished(shards).isEmpty());
     }
 
     /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
@@ -194,6 +212,7 @@ public final class Repair {
         // They have been copied aside, and snapshots cover their positions.
         await(store.delete(remains.damagedSnapshots()));
         remains.replacements().forEach(this::replace);
+        unfinishedRuns.clear();
     }
 
     private void replace(LogObject claim) {
@@ -314,6 +333,7 @@ public final class Repair {
         }
         copyAside(trash);
         await(store.delete(trash));
+        unfinishedRuns.add(plan, nowMillis);
         endIncarnationsOf(shards);
         states.forEach(this::save);
         shards.forEach(this::barAgain);

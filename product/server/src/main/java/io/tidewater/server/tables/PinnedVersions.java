@@ -128,6 +128,12 @@ public final class PinnedVersions {
         if (!key.startsWith(folders) && !isInHistory(sender, version, current.base())) {
             throw unknown(table);
         }
+        // After an accepted loss, the numbers of a version's schemas may stand for others.
+        if (current.base().timeline().branch() != 0
+                && !key.equals(current.base().metadataKey())
+                && !hasOwnSchemas(version)) {
+            throw unknown(table);
+        }
         return version;
     }
 
@@ -143,12 +149,16 @@ public final class PinnedVersions {
     private boolean isInHistory(Requester sender, Version version, BaseTable current) {
         String list = version.base().manifestListKey();
         if (list == null) {
-            Metadata metadata = Metadata.parse(version.base().metadataKey(), version.metadataJson());
-            return IcebergSchemas.areListedIn(metadata, version.definition().schemas());
+            return hasOwnSchemas(version);
         }
         // A copy, because other readers may share a cached future, and this one's leaving cancels it.
         return list.equals(current.manifestListKey())
                 || sender.await(lake.keysOf(current).copy()).contains(list);
+    }
+
+    private static boolean hasOwnSchemas(Version version) {
+        Metadata metadata = Metadata.parse(version.base().metadataKey(), version.metadataJson());
+        return IcebergSchemas.areListedIn(metadata, version.definition().schemas());
     }
 
     private static TidewaterException unknown(TableName table) {

@@ -118,7 +118,8 @@ public final class Reconciler {
                         }
                     }
                 } else if (tabletOf(holderOf(manifests, table, 0), table, 0) == null) {
-                    behind.add(holderOf(manifests, table, 0).shard());
+                    Manifest first = holderOf(manifests, table, 0);
+                    behind.add((first.hasTombstone(table.id()) ? manifest : first).shard());
                 }
             }
         }
@@ -288,7 +289,10 @@ public final class Reconciler {
             TableDefinition table = tablet.definition();
             Tablet home = tabletOf(holderOf(table, 0), table, 0);
             if (home == null) {
-                vanished.add(table.name());
+                // Otherwise it was dropped, and its name may be another table's by now.
+                if (!holderOf(table, 0).hasTombstone(table.id())) {
+                    vanished.add(table.name());
+                }
                 manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
                 // The home too, or a late copy of the creation would make a table whose other tablets have tombstones.
                 holderOf(table, 0).remove(new LogRecord.Remove(table.name(), table.id(), 0, List.of()));
