@@ -1,6 +1,8 @@
 """A backup that exits with 0 can be restored, and a restore that does is exact."""
 
+import base64
 import json
+import uuid
 
 import pytest
 
@@ -130,3 +132,26 @@ def test_a_part_that_a_later_backup_has_as_rows_is_restored_from_that(frail: Fra
 
     report = json.loads(slow.communicate(timeout=PATIENCE_S)[0])
     assert (report["rows"], report["losses"]) == (1, [])
+
+
+def test_a_restored_cluster_still_tells_a_repeated_batch_of_a_part_from_other_rows(frail: FrailCluster) -> None:
+    def stage(part: str, note: str) -> str | None:
+        table_id = frail.call({"op": "describe_table", "table": TABLE})["definition"]["id"]
+        place = {"table": TABLE, "table_id": table_id, "stream": part, "purpose": "part"}
+        zeros = dict.fromkeys(("tablet", "token", "offset", "sequence", "schema_id"), 0)
+        rows = base64.b64encode(json.dumps({"note": note}).encode()).decode()
+        return frail.call({"op": "append", **place, **zeros, "format": "jsonl", "rows": rows}).get("code")
+
+    frail.start_nodes()
+    create(frail)
+    staged, committed = str(uuid.uuid4()), str(uuid.uuid4())
+    assert stage(staged, "first") is stage(committed, "first") is None
+    with connect(frail) as client, client.transaction(TABLE, "load") as out:
+        out.commit("done", parts=[f"{committed}.1"])
+    stop_nodes(frail)
+    frail.run(*BACK_UP)
+    frail.run("restore", "--from", VAULT, "--store", NEW)
+    serve(frail, NEW)
+
+    assert stage(staged, "first") is stage(committed, "first") is None
+    assert (stage(staged, "other"), stage(committed, "other")) == ("offset_overlap", "commit_forgotten")

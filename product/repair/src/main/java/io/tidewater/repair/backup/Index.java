@@ -13,6 +13,7 @@ import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -45,6 +46,7 @@ final class Index {
                 tablet.keys(),
                 tablet.transactions(),
                 tablet.staged(),
+                tablet.committed(),
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 tablet.generations().stream().map(SavedGeneration::of).toList(),
@@ -68,6 +70,7 @@ final class Index {
                 tablet.keys(),
                 tablet.transactions(),
                 tablet.staged(),
+                Objects.requireNonNullElse(tablet.committed(), List.of()),
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::restore).toList(),
                 tablet.generations().stream().map(SavedGeneration::restore).toList(),

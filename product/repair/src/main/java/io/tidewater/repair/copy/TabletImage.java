@@ -5,6 +5,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.text.Words;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.snapshot.SavedTablet.CommittedBatch;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.shard.state.Generations;
@@ -13,6 +14,7 @@ import io.tidewater.core.shard.state.Tablet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * One tablet at one instant: its streams, and the rows that its table's base does not hold.
  *
  * @param staged the parts that any holder may commit. No holder outlives a restore, so neither do its own
+ * @param committed the batches that it remembers, so that none is staged again
  * @param published the last generation that it leaves to the base table. The merges follow on, and then the others
  * @param sealedThrough a later generation may have gained rows since, which these offsets do not count
  * @param flaws what it has lost, each as a clause
@@ -32,6 +35,7 @@ public record TabletImage(
         List<SavedKey> keys,
         List<SavedTransaction> transactions,
         List<StagedBatch> staged,
+        List<CommittedBatch> committed,
         long published,
         List<Merge> merges,
         List<Generation> generations,
@@ -40,7 +44,7 @@ public record TabletImage(
 
     static TabletImage empty(int index) {
         return new TabletImage(
-                index, List.of(), 0, List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0, List.of());
+                index, List.of(), 0, List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0, List.of());
     }
 
     static TabletImage of(Tablet tablet) {
@@ -55,6 +59,7 @@ public record TabletImage(
                 tablet.staged().batches().stream()
                         .filter(batch -> batch.token() == 0)
                         .toList(),
+                Objects.requireNonNullElse(tablet.staged().committed(), List.of()),
                 rows.retiredThrough(),
                 List.copyOf(rows.merges()),
                 unmerged,
@@ -132,6 +137,7 @@ public record TabletImage(
         return withStreams(Streams::stopThoseWithRows)
                 .withTransactions(SavedTransaction::stoppedIfItHasRows)
                 .withKeysInDoubt()
+                .withParts(staged, List.of())
                 .withFlaw(flaw);
     }
 
@@ -144,6 +150,7 @@ public record TabletImage(
                 doubted,
                 transactions,
                 staged,
+                committed,
                 published,
                 merges,
                 generations,
@@ -160,6 +167,7 @@ public record TabletImage(
                 keys,
                 transactions,
                 staged,
+                committed,
                 published,
                 merges,
                 generations,
@@ -177,6 +185,7 @@ public record TabletImage(
                 keys,
                 transactions,
                 staged,
+                committed,
                 published,
                 merges,
                 generations,
@@ -192,6 +201,7 @@ public record TabletImage(
                 keys,
                 transactions.stream().map(change).toList(),
                 staged,
+                committed,
                 published,
                 merges,
                 generations,
@@ -200,6 +210,10 @@ public record TabletImage(
     }
 
     public TabletImage withStaged(List<StagedBatch> others) {
+        return withParts(others, committed);
+    }
+
+    public TabletImage withParts(List<StagedBatch> others, List<CommittedBatch> remembered) {
         return new TabletImage(
                 index,
                 streams,
@@ -207,6 +221,7 @@ public record TabletImage(
                 keys,
                 transactions,
                 others,
+                remembered,
                 published,
                 merges,
                 generations,
@@ -224,6 +239,17 @@ public record TabletImage(
 
     private TabletImage withRows(long inBase, List<Merge> merged, List<Generation> unmerged) {
         return new TabletImage(
-                index, streams, lastToken, keys, transactions, staged, inBase, merged, unmerged, sealedThrough, flaws);
+                index,
+                streams,
+                lastToken,
+                keys,
+                transactions,
+                staged,
+                committed,
+                inBase,
+                merged,
+                unmerged,
+                sealedThrough,
+                flaws);
     }
 }

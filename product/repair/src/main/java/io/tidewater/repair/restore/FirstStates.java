@@ -98,7 +98,7 @@ final class FirstStates {
                 tablet.keys(),
                 tablet.withTransactions(entry -> entry.heldBy(0)).transactions(),
                 tablet.staged(),
-                null,
+                tablet.committed(),
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 generations,

@@ -205,7 +205,7 @@ final class TableMove implements BaseCopier.Target {
 
     /** Another version may lack a staged commit, or hold the parts of one that was refused. */
     private static TabletImage withoutTrustInCommits(TabletImage tablet) {
-        TabletImage bare = tablet.withStaged(List.of());
+        TabletImage bare = tablet.withParts(List.of(), List.of());
         return tablet.transactions().stream().allMatch(SavedTransaction::stopped)
                 ? bare
                 : bare.withTransactions(SavedTransaction::asStopped)
@@ -321,7 +321,8 @@ final class TableMove implements BaseCopier.Target {
                             0,
                             listKey,
                             old.rows(),
-                            shop.loop().wallMillis()));
+                            shop.loop().wallMillis(),
+                            old.digest()));
                 });
     }
 

@@ -38,7 +38,7 @@ class CursorsTest {
     private static TableImage outputAt(String cursor) {
         var job = new SavedTransaction("job", 0, 1, 0, cursor, List.of(), 1, false);
         var home = new TabletImage(
-                0, List.of(), 0, List.of(), List.of(job), List.of(), 0, List.of(), List.of(), 0, List.of());
+                0, List.of(), 0, List.of(), List.of(job), List.of(), List.of(), 0, List.of(), List.of(), 0, List.of());
         return new TableImage(table("a.output"), new BaseTable("empty", null, null, false), List.of(home));
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.core.format.backup;
 
+import io.tidewater.core.format.Since;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedDefinition;
 import io.tidewater.core.format.record.SavedKey;
@@ -7,10 +8,12 @@ import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.snapshot.SavedGeneration;
+import io.tidewater.core.format.snapshot.SavedTablet.CommittedBatch;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some tables of a backup, and where their objects are.
@@ -43,10 +46,16 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs, List<SavedN
             List<SavedKey> keys,
             List<SavedTransaction> transactions,
             List<StagedBatch> staged,
+            @Since(4) @Nullable List<CommittedBatch> committed,
             long published,
             List<SavedMerge> merges,
             List<SavedGeneration> generations,
-            long sealedThrough) {}
+            long sealedThrough) {
+        public IndexedTablet {
+            // An absent list is read as an empty one, which a backup of a cluster at level 3 must not have.
+            committed = committed == null || committed.isEmpty() ? null : committed;
+        }
+    }
 
     public static String keyOf(long run, int part) {
         return FOLDER + run + "-" + part;

@@ -56,8 +56,7 @@ public final class StagedParts {
     }
 
     /** Oldest first, or nothing if there are none. */
-    @Nullable
-    List<CommittedBatch> committed() {
+    public @Nullable List<CommittedBatch> committed() {
         return committed.isEmpty() ? null : List.copyOf(committed.values());
     }
 
