@@ -230,7 +230,7 @@ class RepairTest {
 
         Repair.Plan rerun = planOf(store);
 
-        assertThat(rerun.ahead()).isEmpty();
+        assertThat(rerun.ahead()).containsExactly(NAME);
         assertThat(rerun.stopped()).containsExactly(NAME);
     }
 
