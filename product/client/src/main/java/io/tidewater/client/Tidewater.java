@@ -69,6 +69,7 @@ public final class Tidewater implements AutoCloseable {
     private final OpenWriters writers;
 
     private Tidewater(Builder settings) {
+        CompilerFault.warnOnce();
         FileSource files = settings.files.get();
         HttpOptions options = HttpOptions.defaults()
                 .withToken(settings.token.get().orElse(null))

@@ -14,6 +14,7 @@ import io.tidewater.client.fake.FakeNodes;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,11 +86,12 @@ class ShutdownHooksTest {
                 .endsWith("exit 1");
     }
 
-    static String run(Class<?> main, String argument) throws Exception {
+    static String run(Class<?> main, String argument, String... flags) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process job = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument)
-                .redirectErrorStream(true)
-                .start();
+        var command =
+                new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument));
+        command.addAll(1, List.of(flags));
+        Process job = new ProcessBuilder(command).redirectErrorStream(true).start();
         // A test's timeout cannot interrupt the read.
         CompletableFuture.delayedExecutor(110, TimeUnit.SECONDS).execute(job.toHandle()::destroyForcibly);
         String said = new String(job.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,9 @@ final class ExitHook extends Thread {
     static final Set<OpenWriters> CLIENTS = ConcurrentHashMap.newKeySet();
 
     private static final List<String> LOSSES = new CopyOnWriteArrayList<>();
+    private static final ThreadLocal<Boolean> RUNS_LATE_STAGES = ThreadLocal.withInitial(() -> false);
+    private static final Executor LATE_STAGES = Executors.newSingleThreadExecutor();
+
     private static boolean installed;
     private static volatile boolean finished;
 
@@ -54,6 +59,21 @@ final class ExitHook extends Thread {
         }
     }
 
+    /**
+     * Runs the application's stages in order, off the client's thread. An append now waits for that thread, and may hold
+     * a lock that a stage takes.
+     */
+    static void runLate(Runnable stages) {
+        LATE_STAGES.execute(() -> {
+            RUNS_LATE_STAGES.set(true);
+            stages.run();
+        });
+    }
+
+    static boolean inLateStage() {
+        return RUNS_LATE_STAGES.get();
+    }
+
     /** The JVM calls this on the thread that is ending it, which will never return from a callback that it is in. */
     @Override
     @SuppressWarnings("UnsynchronizedOverridesSynchronized") // Only the JVM calls it, once.
@@ -66,6 +86,11 @@ final class ExitHook extends Thread {
 
     @Override
     public void run() {
+        try {
+            Stages.lookOver();
+        } catch (LinkageError loaderClosed) {
+            // Any class that it needs is loaded by the first refusal, so there has been none.
+        }
         for (OpenWriters client : List.copyOf(CLIENTS)) {
             try {
                 for (TidewaterException loss : client.lossesAtExit()) {

@@ -66,7 +66,11 @@ public final class OpenWriters {
     }
 
     boolean inCallback() {
-        return onClientsThread.getAsBoolean();
+        return onClientsThread.getAsBoolean() || ExitHook.inLateStage();
+    }
+
+    boolean guardsEnd() {
+        return guardsEnd;
     }
 
     /** Whether a batch that is queued now might be dropped by the JVM's end. */
@@ -91,6 +95,7 @@ public final class OpenWriters {
 
     /** The writers of a stream that have failed, or that the application has given up waiting for, in any client. */
     List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
+        Stages.lookOver();
         return Stream.concat(Stream.of(this), guardsEnd ? ExitHook.CLIENTS.stream() : Stream.empty())
                 .flatMap(client -> client.unsettled().stream())
                 .filter(writer -> writer.name().equals(stream)
@@ -110,6 +115,7 @@ public final class OpenWriters {
         }
         List<StreamWriter> writers = unsettled();
         awaitOrStop(writers, writers.stream().map(StreamWriter::newestBatch).toList());
+        Stages.lookOver();
         List<TidewaterException> losses = new ArrayList<>();
         for (StreamWriter writer : unsettled()) {
             writer.unreportedLoss().ifPresent(loss -> {
@@ -130,6 +136,7 @@ public final class OpenWriters {
     List<TidewaterException> lossesAtExit() {
         List<StreamWriter> writers = unsettled();
         awaitOrStop(writers, writers.stream().map(StreamWriter::newestOwedBatch).toList());
+        Stages.lookOver();
         return unsettled().stream()
                 .flatMap(writer -> writer.unreportedLoss().stream())
                 .toList();

@@ -1,5 +1,7 @@
 package io.tidewater.client.stream;
 
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -11,7 +13,11 @@ import java.util.function.Consumer;
 final class Outcome<T> extends CompletableFuture<T> {
     private final Consumer<Throwable> onThrown;
 
-    Outcome(Consumer<Throwable> onThrown) {
+    private final boolean watched;
+
+    /** @param watched whether {@link Stages} is to know of its stages */
+    Outcome(Consumer<Throwable> onThrown, boolean watched) {
+        this.watched = watched;
         this.onThrown = onThrown;
     }
 
@@ -29,7 +35,21 @@ final class Outcome<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new Outcome<>(onThrown);
+        var stage = new Outcome<U>(onThrown, watched);
+        if (watched) {
+            Stages.watch(stage);
+        }
+        return stage;
+    }
+
+    /** A look that tells the application nothing. */
+    Optional<Throwable> failure() {
+        try {
+            getNow(null);
+            return Optional.empty();
+        } catch (CompletionException | CancellationException thrown) {
+            return Optional.of(thrown);
+        }
     }
 
     @Override
@@ -37,7 +57,7 @@ final class Outcome<T> extends CompletableFuture<T> {
         try {
             return super.get();
         } catch (ExecutionException thrown) {
-            onThrown.accept(thrown);
+            noteThrown(thrown);
             throw thrown;
         }
     }
@@ -47,7 +67,7 @@ final class Outcome<T> extends CompletableFuture<T> {
         try {
             return super.get(timeout, unit);
         } catch (ExecutionException | TimeoutException thrown) {
-            onThrown.accept(thrown);
+            noteThrown(thrown);
             throw thrown;
         }
     }
@@ -57,8 +77,13 @@ final class Outcome<T> extends CompletableFuture<T> {
         try {
             return super.join();
         } catch (CompletionException thrown) {
-            onThrown.accept(thrown);
+            noteThrown(thrown);
             throw thrown;
         }
+    }
+
+    private void noteThrown(Throwable thrown) {
+        Stages.noteThrown(thrown);
+        onThrown.accept(thrown);
     }
 }

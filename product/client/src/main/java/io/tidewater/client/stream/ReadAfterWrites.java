@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A checkpoint, seal or scan that waits its turn behind its own client's batches, without holding a thread. */
 final class ReadAfterWrites<T> {
     private final Supplier<CompletableFuture<T>> read;
-    private final Outcome<T> result = new Outcome<>(this::noteThrown);
+    private final Outcome<T> result = new Outcome<>(this::noteThrown, true);
 
     /** The first writer to lose a batch. */
     private final AtomicReference<@Nullable StreamWriter> failed = new AtomicReference<>();

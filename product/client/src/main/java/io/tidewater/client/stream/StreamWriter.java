@@ -51,6 +51,12 @@ public final class StreamWriter {
     /** The thread on which a batch has been answered, until the application's stages of it have run. */
     private @Nullable Thread runningStages;
 
+    /** Batches that have been answered, and whose stages have not all run. */
+    private int answering;
+
+    /** How often the failure has been thrown at the application, other than into a stage's future. */
+    private long tellings;
+
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
     private @Nullable TidewaterException failure;
@@ -333,7 +339,15 @@ public final class StreamWriter {
         if (writers.isTooLateToQueue()) {
             ExitHook.failIfUncaught();
         } else if (!writers.inCallback()) {
+            tellings++;
             unreported = null;
+            track();
+        }
+    }
+
+    private synchronized void noteSwallowed(Stages.Refusal refusal) {
+        if (refusal.isNews() && !excused && (failure == null || --tellings <= 0)) {
+            unreported = refusal;
             track();
         }
     }
@@ -358,7 +372,7 @@ public final class StreamWriter {
     }
 
     private void track() {
-        boolean now = unreported != null || (failure == null && (bufferedBytes > 0 || runningStages != null));
+        boolean now = unreported != null || (failure == null && (bufferedBytes > 0 || answering > 0));
         if (now != unsettled) {
             unsettled = now;
             writers.track(this, now);
@@ -383,7 +397,7 @@ public final class StreamWriter {
             unreported = new TidewaterException(ended.code(), "a callback appended, but " + ended.getMessage(), ended);
             track();
         }
-        throw new TidewaterException(ended.code(), String.valueOf(ended.getMessage()), ended);
+        throw new Stages.Refusal(ended, this::noteSwallowed, this::noteReported);
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
@@ -405,9 +419,16 @@ public final class StreamWriter {
         long size = (long) encoded.bytes().length + cursorBytes + BATCH_OVERHEAD_BYTES;
         boolean late = mustWait();
         var stored = new CompletableFuture<Long>();
-        var given = new Outcome<Long>(this::noteThrown);
-        var acknowledged = stored.handle(
-                (offset, thrown) -> answer(given, settled(size, !late, offset, newCursor, thrown), offset));
+        var given = new Outcome<Long>(this::noteThrown, writers.guardsEnd());
+        var answered =
+                stored.handle((offset, thrown) -> Optional.ofNullable(settled(size, !late, offset, newCursor, thrown)));
+        var acknowledged = answered.thenApplyAsync(failed -> answer(given, failed.orElse(null), stored), stages -> {
+            if (!late && writers.isTooLateToQueue()) {
+                ExitHook.runLate(stages);
+            } else {
+                stages.run();
+            }
+        });
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
@@ -424,23 +445,29 @@ public final class StreamWriter {
         }
         // If the JVM is not ending even now, its hook will find this batch.
         if (late || mustWait()) {
-            awaitStored(acknowledged);
+            // It must not wait behind the stages of earlier batches.
+            awaitStored(late ? acknowledged : answered.thenCompose(failed -> stored));
         }
         return given;
     }
 
     /** The application's stages run first, so whoever waits for the batch also learns of any that they append. */
-    private Long answer(Outcome<Long> given, @Nullable TidewaterException failed, Long offset) {
+    private Long answer(Outcome<Long> given, @Nullable TidewaterException failed, CompletableFuture<Long> stored) {
+        synchronized (this) {
+            runningStages = Thread.currentThread();
+        }
         try {
             if (failed != null) {
                 given.completeExceptionally(failed);
                 throw failed;
             }
+            Long offset = stored.join();
             given.complete(offset);
             return offset;
         } finally {
             synchronized (this) {
                 runningStages = null;
+                answering--;
                 track();
             }
         }
@@ -469,7 +496,7 @@ public final class StreamWriter {
     }
 
     private <T> CompletableFuture<T> outcomeOf(CompletableFuture<T> source) {
-        return new Outcome<T>(this::noteThrown).following(source);
+        return new Outcome<T>(this::noteThrown, writers.guardsEnd()).following(source);
     }
 
     /** Gives the writer's failure if the batch has failed. */
@@ -486,6 +513,7 @@ public final class StreamWriter {
                 cursor = batchCursor == null ? cursor : batchCursor;
             }
             runningStages = Thread.currentThread();
+            answering++;
             bufferedBytes -= size;
             owedBatches -= owed ? 1 : 0;
             givenUpOn &= bufferedBytes > 0;

@@ -1,0 +1,54 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.connect;
+import static io.tidewater.client.ShutdownHooksTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shutdown hooks that hold a lock which a stage of an earlier batch takes. */
+@Timeout(120)
+class HookLocksTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"appends", "closes"})
+    void aHookMayAppendUnderThatLock(String does) throws Exception {
+        assertThat(run(Job.class, does))
+                .contains("stored up to 3", "the stage has run")
+                .doesNotContain("may not be stored")
+                .endsWith("exit 0");
+    }
+
+    /** Nothing is answered until its hook holds the lock. */
+    static final class Job {
+        private Job() {}
+
+        public static void main(String[] arguments) {
+            var lock = new Object();
+            var held = new CompletableFuture<Boolean>();
+            TableWriter writer = connect(
+                    Duration.ofSeconds(30), append -> held.thenApply(now -> new Reply.Appended(append.offset() + 1)))
+                    .stream("web.clicks", "job");
+            writer.append(ROW).thenRun(() -> {
+                synchronized (lock) {
+                    System.out.println("the stage has run");
+                }
+            });
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                synchronized (lock) {
+                    held.complete(true);
+                    writer.append(ROW);
+                    System.out.println("stored up to " + writer.append(ROW).join());
+                    if (arguments[0].equals("closes")) {
+                        writer.close();
+                    }
+                }
+            }));
+        }
+    }
+}
