@@ -315,3 +315,12 @@ def test_numbered_files_with_rows_of_their_own_are_loaded(cluster: Cluster) -> N
     for number, name in enumerate(["x.csv", "x (1).csv", "x.csv.1"]):
         save(f"out/{name}", number)
     assert load(cluster, "out", "--format", "csv") == [(0, None), (1, None), (2, None)]
+
+
+def test_two_hard_links_are_refused_unless_their_folders_tell_them_apart(cluster: Cluster) -> None:
+    save("out/dt=2026-09-01/a.csv", 1)
+    place("out/dt=2026-09-02/a.csv").hardlink_to("out/dt=2026-09-01/a.csv")
+    assert load(cluster, "out") == [(1, FIRST), (1, SECOND)]
+
+    place("out/dt=2026-09-01/latest.csv").hardlink_to("out/dt=2026-09-01/a.csv")
+    assert "are links to one file" in refusal(cluster, "out")

@@ -5,6 +5,8 @@ from uuid import uuid4
 import pandas
 import pyarrow as pa
 import pytest
+from conftest import Cluster
+from test_values import post
 
 from tidewater import Client, TidewaterError
 
@@ -59,3 +61,16 @@ def test_a_damaged_note_may_have_stood_for_a_missing_column(tw: Client, note: by
 def test_one_of_another_shape_names_no_index(tw: Client, note: str) -> None:
     with tw.stream(create(tw, {"id": "int64", "v": "string"}), "job") as stream:
         assert stream.append(pa.table({"v": ["a"]}, metadata={"pandas": note})).result() == 1
+
+
+def test_a_table_that_would_gain_the_column_refuses_the_note(tw: Client, cluster: Cluster) -> None:
+    table, rows = tw.gain_columns(create(tw, {"v": "string"})).name, pa.Table.from_pandas(FRAME)
+    body = pa.BufferOutputStream()
+    with pa.ipc.new_stream(body, rows.schema) as writer:
+        writer.write_table(rows)
+
+    with tw.stream(table, "job") as stream, pytest.raises(TidewaterError, match="preserve_index=True"):
+        stream.append(rows)
+    for route in ("rows", "parts"):
+        reply = post(cluster, f"/{table}/{route}", body.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream")
+        assert "preserve_index=True" in reply.get("message", "")

@@ -79,3 +79,15 @@ def test_a_required_column_is_missed_among_many_that_are_left_out(tw: Client) ->
         assert takes(stream, pandas.DataFrame({"c1": ["1"]}, index=pandas.Index([5], name="id")))
 
     assert tw.scan(table, ["id", "c1", "c2"]).to_arrow().to_pylist() == [{"id": 5, "c1": 1, "c2": None}]
+
+
+def test_so_do_sparse_times_and_lists_on_arrow(tw: Client) -> None:
+    table = tw.create_table(f"small.t{uuid4().hex}", {"n": pa.int64(), "keys": pa.list_(pa.binary())}).name
+    times = pandas.arrays.SparseArray(pandas.to_datetime(["2027-01-05"]).as_unit("ns"))
+    keys = pandas.Series([[b"ab"]], dtype=pandas.ArrowDtype(pa.list_(pa.binary(2))))
+
+    with tw.stream(table, "job") as stream:
+        assert not takes(stream, pandas.DataFrame({"n": times}))
+        stream.append(pandas.DataFrame({"keys": keys}))
+
+    assert tw.scan(table).to_arrow().to_pylist() == [{"n": None, "keys": [b"ab"]}]

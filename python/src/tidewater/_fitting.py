@@ -307,14 +307,16 @@ class Fitter:
 
     def _check_ranges(self, given: pa.Schema) -> None:
         """The note outlives a sort, so the values that it stands for could land beside the wrong rows."""
-        absent = {name.lower() for name in self.schema.names} - {name.strip().lower() for name in given.names}
+        present = {name.strip().lower() for name in given.names}
+        absent = {name.lower() for name in self.schema.names} - present
+        gains = self._writer is not None and self._writer.gains
         try:
-            noted = _frames.noted_ranges(given) if absent else []
+            noted = _frames.noted_ranges(given) if absent or gains else []
         except ValueError:
             why = "what pandas noted in the Arrow table is damaged, and may stand for a column that it lacks"
             raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: if not, use replace_schema_metadata()") from None
         for name in noted:
-            if name.strip().lower() in absent:
+            if name.strip().lower() in absent or (gains and name.strip().lower() not in present):
                 why = f'"{name}" is a pandas index of which the Arrow table has only a note, and would be null'
                 how = "append the frame itself, or make the table with preserve_index=True"
                 raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: {how}")

@@ -50,9 +50,14 @@ def decode(file: Any, columns: Sequence[Wanted], schema: pa.Schema) -> list[pa.R
     stored = open_file(file).read(use_threads=len(file) > _THREADED_BYTES)
     fields = list(stored.schema)
     return [
-        pa.RecordBatch.from_arrays(_pick(columns, fields, batch.columns, batch.num_rows), schema=schema)
+        pa.RecordBatch.from_arrays(_pick(columns, fields, _without_offsets(batch), batch.num_rows), schema=schema)
         for batch in stored.to_batches()
     ]
+
+
+def _without_offsets(batch: pa.RecordBatch) -> list[pa.Array]:
+    """A column is sliced if another was read in more chunks."""
+    return [pa.concat_arrays([column]) if column.offset else column for column in batch.columns]
 
 
 def are_stored_as(wanted: Sequence[Wanted], stored: Sequence[pa.Field]) -> bool:

@@ -34,7 +34,7 @@ def as_dicts(rows: Any) -> list[dict[str, Any]] | None:
         read = _of_polars
     else:
         return None
-    with suppress(ValueError, OverflowError, LookupError):
+    with suppress(ValueError, OverflowError, LookupError, pa.ArrowNotImplementedError):
         if 0 < len(rows) <= _MOST_ROWS and (found := read(rows)) is not None:
             names, values = found
             return [dict(zip(names, row, strict=True)) for row in values] if 0 < len(names) == len(set(names)) else None
@@ -55,7 +55,11 @@ def _of_arrow(frame: Any) -> _Found:
 def _of_pandas(frame: Any) -> _Found:
     if any(name is not None for name in frame.index.names):
         return None
-    timestamp = if_imported("pandas").Timestamp
+    pandas = if_imported("pandas")
+    # A sparse column gives its times as integers.
+    if any(isinstance(dtype, pandas.SparseDtype) for dtype in frame.dtypes):
+        return None
+    timestamp = pandas.Timestamp
     rows = frame.to_numpy(object).tolist()
     for row in rows:
         for at, value in enumerate(row):

@@ -56,6 +56,17 @@ public final class WholeInput {
         }
     }
 
+    /** For a table that gains columns: refuses an input with a column whose values it cannot give. */
+    public void checkGainable() {
+        try {
+            if (format == FileFormat.ARROW) {
+                ArrowReader.checkBody(plain(), true);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** The columns that it has and the schema lacks. A malformed input has none. */
     public Optional<Schema> newColumns(Schema schema) {
         try {

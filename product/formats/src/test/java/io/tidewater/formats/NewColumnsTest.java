@@ -37,6 +37,9 @@ class NewColumnsTest {
             {"x": 0.30000000000000004} {"x": 1e300}            | x double
             {"x": 1} {"x": true}                               | x string
             {"x": {"a": 1}} {"x": "one"} {"x": [1]}            | x string
+            {"x": {"0": 1, "1": 2}, "y": {"0": 3, "1": 4.5}}   | x long, y double
+            {"id": {"0": 1, "1": 2}, "y": {"0": "a", "1": ""}} | y string
+            {"x": {"k": 1}, "y": {"k": 2}}                     | x struct<k long>, y struct<k long>
             {"x": "2030-01-01"}                                | x string
             {"x": []} {"x": [null, 1]}                         | x list<long>
             {"x": [], "y": {}, "z": {"n": null}}               | x list<string>, y map<string, string>, z struct<n string>

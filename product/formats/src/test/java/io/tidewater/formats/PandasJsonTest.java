@@ -74,6 +74,8 @@ class PandasJsonTest {
             {"n":{"101":1}}           | id long, n long    | reset_index()
             {"s":{"404":5}}           | s string           | end a row with a line break
             {"a":{"k":1},"b":{"k":2}} | a string, b string | end a row with a line break
+            {"l":{}}                  | l list<int>        | expected list<int>
+            {"x":{"0":5,"1":6}}       | n long             | put a row inside [ ]
             [[1,2]]                   | a long, b long     | orient="records"
             {"t":{"0":1704067200000}} | t timestamp        | --epoch-unit
             """)

@@ -149,4 +149,14 @@ class FormerNamesTest {
                 .extracting(row -> row.get("amount"))
                 .containsExactly(1.0, 2.0, 2.5);
     }
+
+    @Test
+    void aWriterCarriesOnWhenAColumnWithAStrayBlankIsDropped() {
+        client.createTable("former.blank", "city string, \"city \" string");
+        try (TableWriter stream = client.stream("former.blank", "job")) {
+            client.dropColumn("former.blank", "city ");
+            stream.append(List.of(Map.of("city", "Oslo")));
+        }
+        assertThat(client.scan("former.blank").readAll().rows()).containsExactly(Map.of("city", "Oslo"));
+    }
 }

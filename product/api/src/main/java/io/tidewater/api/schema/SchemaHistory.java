@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a table's schemas mean for one another. A value belongs to a field id, which is never used twice, while callers know
@@ -163,8 +164,9 @@ public record SchemaHistory(List<Schema> schemas) {
     }
 
     private void refuseNamesOf(Schema earlier, Set<Place> added) {
-        idsByPlace(earlier).forEach((place, id) -> {
+        fieldsByPlace(earlier).forEach((place, fields) -> {
             if (added.contains(place)) {
+                int id = fields.get(0).id();
                 String fate = current()
                         .findField(id)
                         .map(now -> "was renamed to " + Lexer.show(now.name()))
@@ -182,28 +184,44 @@ public record SchemaHistory(List<Schema> schemas) {
     }
 
     private Optional<String> movedName(int schemaId, IntPredicate among) {
-        Map<Place, Integer> now = idsByPlace(current());
-        return idsByPlace(schemas.get(schemaId)).entrySet().stream()
-                .filter(old -> !old.getValue().equals(now.getOrDefault(old.getKey(), old.getValue()))
-                        && among.test(old.getValue()))
-                .map(old -> String.join(".", schemas.get(schemaId).pathTo(old.getValue())))
+        Map<Place, List<Field>> now = fieldsByPlace(current());
+        Schema then = schemas.get(schemaId);
+        return fieldsByPlace(then).entrySet().stream()
+                .flatMap(old -> {
+                    List<Field> holders = now.getOrDefault(old.getKey(), List.of());
+                    boolean hasNewHolder =
+                            without(holders, old.getValue()).findAny().isPresent();
+                    return without(old.getValue(), holders).filter(gone -> hasNewHolder && among.test(gone.id()));
+                })
+                .map(gone -> String.join(".", then.pathTo(gone.id())))
                 .findFirst();
+    }
+
+    /** Among several fields of one place, only its exact name finds a field. */
+    private static Stream<Field> without(List<Field> fields, List<Field> others) {
+        boolean alone = fields.size() == 1 && others.size() == 1;
+        return fields.stream()
+                .filter(field -> others.stream()
+                        .noneMatch(other -> other.id() == field.id()
+                                && (alone || other.name().equals(field.name()))));
     }
 
     private static Set<Integer> idsOf(Schema schema) {
         return schema.allFields().map(Field::id).collect(Collectors.toSet());
     }
 
-    private static Map<Place, Integer> idsByPlace(Schema schema) {
-        var ids = new LinkedHashMap<Place, Integer>();
-        collect(TOP, schema.fields(), ids);
-        return ids;
+    /** Names that differ only by blanks around them share a place. */
+    private static Map<Place, List<Field>> fieldsByPlace(Schema schema) {
+        var places = new LinkedHashMap<Place, List<Field>>();
+        collect(TOP, schema.fields(), places);
+        return places;
     }
 
-    private static void collect(int parent, List<Field> fields, Map<Place, Integer> ids) {
+    private static void collect(int parent, List<Field> fields, Map<Place, List<Field>> places) {
         for (Field field : fields) {
-            ids.put(Place.of(parent, field), field.id());
-            collect(field.id(), field.type().children(), ids);
+            places.computeIfAbsent(Place.of(parent, field), absent -> new ArrayList<>())
+                    .add(field);
+            collect(field.id(), field.type().children(), places);
         }
     }
 

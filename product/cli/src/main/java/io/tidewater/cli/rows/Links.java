@@ -6,25 +6,30 @@ import io.tidewater.formats.context.FolderValues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** What symbolic links mean for a load: which folders a file lies under, and which names stand for the same rows. */
+/** What links mean for a load: which folders a file lies under, and which names stand for the same rows. */
 final class Links {
     /** Linux's limit, which only a link that is changed meanwhile can pass. */
     private static final int MOST_LINKS = 40;
 
     /** @param entry its place in the real folder, where it may itself be a link */
-    private record Name(Path spelled, Path entry, Path real, FolderValues values) {
+    private record Name(Path spelled, Path entry, Path real, Object identity, FolderValues values) {
         static Name of(Path file) throws IOException {
             if (!Files.isRegularFile(file)) {
-                return new Name(file, file, file, new FolderValues(List.of()));
+                return new Name(file, file, file, file, new FolderValues(List.of()));
             }
             Path entry = file.toAbsolutePath().resolveSibling(".").toRealPath().resolve(file.getFileName());
-            return new Name(file, entry, file.toRealPath(), valuesOf(file));
+            Path real = file.toRealPath();
+            Object inode = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+            // Some network file systems give many files one number.
+            Object identity = inode == null ? real : List.of(inode, Files.size(file), Files.getLastModifiedTime(file));
+            return new Name(file, entry, real, identity, valuesOf(file));
         }
     }
 
@@ -79,9 +84,9 @@ final class Links {
         }
         var listed = names.stream().map(Name::entry).collect(Collectors.toSet());
         var kept = new ArrayList<Name>();
-        Map<Path, List<Integer>> placesByFile = new HashMap<>();
+        Map<Object, List<Integer>> placesByFile = new HashMap<>();
         for (Name name : names) {
-            List<Integer> places = placesByFile.computeIfAbsent(name.real(), _ -> new ArrayList<>());
+            List<Integer> places = placesByFile.computeIfAbsent(name.identity(), _ -> new ArrayList<>());
             int place = places.stream()
                     .filter(at -> agree(kept.get(at).values(), name.values()))
                     .findFirst()
@@ -92,8 +97,9 @@ final class Links {
                 continue;
             }
             Name earlier = kept.get(place);
-            if (!earlier.entry().equals(name.entry()) && !listed.contains(name.real())) {
-                // Content-addressed stores link files that merely have equal contents.
+            boolean hardLinked = !earlier.real().equals(name.real());
+            if (hardLinked || (!earlier.entry().equals(name.entry()) && !listed.contains(name.real()))) {
+                // Content-addressed stores and deduplicators link files that merely have equal contents.
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST,
                         earlier.spelled() + " and " + name.spelled() + " are links to one file, whose rows may be meant"

@@ -103,6 +103,26 @@ public final class ArrowReader implements BatchReader {
         }
     }
 
+    /**
+     * Makes the checks of a request's body that its owner will not, since the clients have made them.
+     *
+     * @param gainsColumns whether the table would gain any column that the rows have
+     */
+    public static void checkBody(byte[] bytes, boolean gainsColumns) {
+        try {
+            var reader = new ArrowReader(messagesOf(bytes, true), Limits.MAX_DECOMPRESSED_BYTES, false);
+            if (gainsColumns) {
+                PandasIndex noted = reader.withPandasIndex();
+                noted.refuseIfNotedIn(noted.schema());
+            }
+            while (checked(() -> reader.messages.next(reader.buffers) != null)) {
+                reader.buffers.reset();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     public static Schema schemaOf(byte[] bytes) throws IOException {
         return new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES, false).schema();
     }

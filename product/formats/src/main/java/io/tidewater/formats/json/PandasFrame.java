@@ -3,6 +3,7 @@ package io.tidewater.formats.json;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.ColumnNames;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +52,13 @@ final class PandasFrame {
     static Optional<PandasFrame> of(JsonSlice whole, boolean endsLine, @Nullable Schema target) throws IOException {
         List<JsonSlice> members = whole.firstParts(Limits.MAX_COLUMNS);
         List<String> names = namesOf(members);
-        boolean namesAreColumns = target != null && names.stream().allMatch(name -> target.indexOf(name) >= 0);
+        boolean namesAreColumns = target != null && names.stream().allMatch(new ColumnNames(target.fields())::has);
         JsonSlice first = members.getFirst();
         Rows rows = null;
         if (members.stream().allMatch(JsonSlice::isObject)) {
             if (!namesAreColumns && areIntegers(names) && !areIntegers(namesOf(first.firstParts(1)))) {
                 rows = byIndex(whole);
-            } else if ((target == null || namesAreColumns) && holdsColumns(whole, members, endsLine, target)) {
+            } else if (holdsColumns(whole, members, endsLine, target)) {
                 rows = byColumns(members);
             }
         } else if (!namesAreColumns && members.getLast().isArray()) {
@@ -110,10 +112,13 @@ final class PandasFrame {
     /** Objects with the same keys may be the columns of a frame, or the values of one row. */
     private static boolean holdsColumns(
             JsonSlice whole, List<JsonSlice> members, boolean endsLine, @Nullable Schema target) throws IOException {
+        var known = new ColumnNames(target == null ? List.of() : target.fields());
+        long unknown =
+                members.stream().filter(member -> !known.has(member.name())).count();
         List<Field> flat = members.stream()
-                .map(member -> target == null
+                .map(member -> target == null || !known.has(member.name())
                         ? Field.optional(member.name(), Type.STRING)
-                        : target.field(target.indexOf(member.name())))
+                        : target.field(known.indexOf(member.name())))
                 .filter(field ->
                         field.type().kind() != Type.Kind.MAP && field.type().kind() != Type.Kind.STRUCT)
                 .toList();
@@ -133,6 +138,15 @@ final class PandasFrame {
             integers &= INTEGER.matcher(label).matches();
             counting &= label.equals("" + count);
         }
+        List<Type.Kind> kinds = flat.stream().map(field -> field.type().kind()).toList();
+        // pandas ends no line, and some programs write an empty list as {}.
+        boolean emptyRow = count == 0
+                && (endsLine
+                        || (kinds.contains(Type.Kind.LIST)
+                                && Set.of(Type.Kind.LIST, Type.Kind.STRING).containsAll(kinds)));
+        if (target != null && (emptyRow || (unknown > 0 && (count == 0 || !integers)))) {
+            return false;
+        }
         Field takesNoObject = flat.stream()
                 .filter(field -> !field.type().equals(Type.STRING))
                 .findFirst()
@@ -143,10 +157,11 @@ final class PandasFrame {
                     .within(takesNoObject.name());
         }
         boolean numbered = count > 0 && (counting || (integers && members.size() > 1));
-        // Inferring columns stores nothing, so there the way in which pandas ends a file may decide.
+        // The way in which pandas ends a file may decide if nothing is stored, or if several columns are all new.
+        boolean endDecides = target == null || (unknown == members.size() && unknown > 1);
         if (takesNoObject == null
                 && numbered
-                && (target != null || (endsLine && whole.toString().indexOf('\n') < 0))) {
+                && (!endDecides || (endsLine && whole.toString().indexOf('\n') < 0))) {
             throw new BadRowException(
                     "this may be one row, or the columns of a whole frame: put a row inside [ ], or " + HINT);
         }

@@ -11,6 +11,7 @@ import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
 import io.tidewater.formats.RowFormats;
+import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
@@ -66,6 +67,10 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
             Function<TableDefinition, CompletableFuture<T>> send) {
         Function<TableDefinition, T> sendIn = table -> exchange.await(
                 exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
+        if (formatOf(exchange) == RowFormat.ARROW && rows.length > 0) {
+            exchange.await(CompletableFuture.runAsync(
+                    () -> ArrowReader.checkBody(rows, known.rules().gainsColumns()), bulk));
+        }
         try {
             return sendIn.apply(known);
         } catch (TidewaterException refused) {

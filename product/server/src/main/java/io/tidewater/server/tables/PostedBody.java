@@ -31,7 +31,14 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
 
     @Override
     public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
-        return encode(table.schema());
+        if (!table.rules().gainsColumns()) {
+            return encode(table.schema());
+        }
+        return withMemory(0, () -> {
+                    input.checkGainable();
+                    return table.schema();
+                })
+                .thenCompose(this::encode);
     }
 
     @Override

@@ -1,0 +1,50 @@
+"""Arrow that was cut: by a producer that died between two record batches, or by pyarrow into chunks."""
+
+import io
+from types import SimpleNamespace
+from uuid import uuid4
+
+import pyarrow as pa
+import pytest
+from conftest import Cluster
+from test_values import post
+
+from tidewater import Client, _parquet, _schema
+
+NODES = 1
+ARROW = "application/vnd.apache.arrow.stream"
+
+
+@pytest.mark.parametrize(
+    "route",
+    [
+        "parts",
+        "streams/job/append?offset=0&handle={}",
+        "transactions/job/commit?handle={}",
+        "transactions/job/commit?handle={}&replace=id%3E0",
+    ],
+)
+def test_no_route_takes_a_stream_without_its_end(tw: Client, cluster: Cluster, route: str) -> None:
+    table, rows = tw.create_table(f"cut.t{uuid4().hex}", {"id": "int64"}).name, pa.table({"id": [1]})
+    if "{}" in route:
+        route = route.format(post(cluster, f"/{table}/{route.rpartition('/')[0]}/open")["handle"])
+    body = io.BytesIO()
+    with pa.ipc.new_stream(body, rows.schema) as writer:
+        writer.write_table(rows)
+        assert "no end marker" in post(cluster, f"/{table}/{route}", body.getvalue(), ARROW).get("message", "")
+
+    assert "code" not in post(cluster, f"/{table}/{route}", body.getvalue(), ARROW)
+
+
+def test_a_files_columns_may_be_read_in_unequal_chunks(monkeypatch: pytest.MonkeyPatch) -> None:
+    schema = pa.schema({"text": pa.string(), "parts": pa.list_(pa.int64())})
+    wanted = _parquet.Wanted.columns(_schema.from_arrow(schema), schema)
+
+    def stored(column: _parquet.Wanted) -> pa.Field:
+        kind = pa.list_(stored(column.children[0])) if column.children else column.field.type
+        return pa.field(column.field.name, kind, metadata={"PARQUET:field_id": column.id})
+
+    rows = pa.table([pa.chunked_array([["a"], ["b"]]), [[1], [2, 3]]], pa.schema(map(stored, wanted)))
+    monkeypatch.setattr(_parquet, "open_file", lambda _: SimpleNamespace(read=lambda **_: rows))
+
+    assert pa.Table.from_batches(_parquet.decode(b"", wanted, schema)).to_pylist() == rows.to_pylist()
