@@ -142,6 +142,23 @@ def test_duckdb_is_given_no_damaged_bytes(receipt: Receipt, requests: Requests) 
         relation.max("padding").fetchall()
 
 
+def test_a_page_whose_header_names_another_encoding_is_not_decoded(
+    receipt: Receipt, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read, levels = _store.Store._read, bytes.fromhex("1506 1506")
+    plain, split = bytes.fromhex("1500") + levels, bytes.fromhex("1512") + levels
+
+    async def garbled(store: Any, url: URL, offset: int, into: memoryview) -> None:
+        await read(store, url, offset, into)
+        into[:] = bytes(into).replace(plain, split)
+
+    monkeypatch.setattr(_store.Store, "_read", garbled)
+
+    with pytest.raises((duckdb.Error, TidewaterError), match="checksum"):
+        receipt.to_duckdb().sum("id").fetchall()
+    assert receipt.scan(["id"]).to_arrow() == ROWS.select(["id"])
+
+
 def test_an_unknown_source_is_refused() -> None:
     with pytest.raises(TidewaterError, match="store, node or off"):
         tidewater.connect("127.0.0.1:1", files="bucket").scan("a.b").count()  # type: ignore[arg-type]

@@ -3,7 +3,6 @@
 import io
 import os
 import threading
-import zlib
 from bisect import bisect_right
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -19,6 +18,7 @@ import pyarrow as pa
 
 from . import _parquet
 from ._errors import ErrorCode, TidewaterError
+from ._pages import Chunk, chunks_of
 from ._protocol import Message
 from ._readers import in_duckdb, quoted
 from ._response import MAGIC, Frames, Part
@@ -32,7 +32,6 @@ _PROTOCOL = "tidewater"
 _PADDING_BYTES = 256 << 10
 
 # Thrift's types.
-_STOP, _INT32, _STRUCT = 0, 5, 12
 
 
 def relation_of(
@@ -123,10 +122,10 @@ class _File:
                 self._unread.difference_update(wanted)
         return self._disk.read(self._start + start, max(0, min(end, self.size) - start))
 
-    def _load(self, chunks: list[range]) -> None:
+    def _load(self, chunks: list[Chunk]) -> None:
         start, size = chunks[0].start, chunks[-1].stop - chunks[0].start
         data = self._fetch(start, size) or memoryview(self._disk.read(self._start + start, size))
-        if not all(_is_sound(data[chunk.start - start : chunk.stop - start]) for chunk in chunks):
+        if not all(chunk.is_sound(data[chunk.start - start : chunk.stop - start], checksums=True) for chunk in chunks):
             raise TidewaterError(ErrorCode.CORRUPT, "a page of the table fails its checksum: run `tidewater verify`")
 
     def _fetch(self, start: int, size: int) -> memoryview | None:
@@ -149,46 +148,8 @@ class _File:
         return None
 
 
-def _chunks_in(part: Part) -> list[range]:
-    group = _parquet.open_file(part.data).metadata.row_group(0)
-    chunks = []
-    for column in map(group.column, range(group.num_columns)):
-        start = column.dictionary_page_offset or column.data_page_offset
-        chunks.append(range(start, start + column.total_compressed_size))
-    return chunks
-
-
-def _is_sound(chunk: memoryview) -> bool:
-    """Whether each page has its checksum, at which DuckDB never looks."""
-    at = 0
-    try:
-        while at < len(chunk):
-            (_, _, length, checksum, *_), at = _page_header(chunk, at)
-            if length < 0 or zlib.crc32(chunk[at : at + length]) != checksum % 2**32:
-                return False
-            at += length
-    except (IndexError, ValueError):
-        return False
-    return at == len(chunk)
-
-
-def _page_header(chunk: memoryview, at: int) -> tuple[list[int], int]:
-    """Its numbers, and its end. In Thrift's compact encoding, Tidewater's headers are only structs of integers."""
-    numbers, depth = [], 1
-    while depth:
-        kind, at = chunk[at] & 0x0F, at + 1
-        if kind in (_STOP, _STRUCT):
-            depth += 1 if kind == _STRUCT else -1
-        elif kind == _INT32:
-            value = 0
-            for shift in range(0, 35, 7):
-                value, at = value | (chunk[at] & 0x7F) << shift, at + 1
-                if chunk[at - 1] < 0x80:
-                    break
-            numbers.append(value >> 1 ^ -(value & 1))
-        else:
-            raise ValueError("a page's header is malformed")
-    return numbers, at
+def _chunks_in(part: Part) -> list[Chunk]:
+    return chunks_of(_parquet.open_file(part.data).metadata)
 
 
 class _Opened(io.RawIOBase):

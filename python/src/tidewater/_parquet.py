@@ -6,6 +6,7 @@ from typing import Any, Self
 
 import pyarrow as pa
 
+from ._pages import chunks_of
 from ._protocol import Message
 
 # A smaller file is decoded before threads could share it.
@@ -47,7 +48,10 @@ def open_file(file: Any) -> Any:
 
 
 def decode(file: Any, columns: Sequence[Wanted], schema: pa.Schema) -> list[pa.RecordBatch]:
-    stored = open_file(file).read(use_threads=len(file) > _THREADED_BYTES)
+    opened, data = open_file(file), memoryview(file).cast("B")
+    if not all(chunk.is_sound(data[chunk.start : chunk.stop], checksums=False) for chunk in chunks_of(opened.metadata)):
+        raise pa.ArrowInvalid("a page's header disagrees with the footer")
+    stored = opened.read(use_threads=len(file) > _THREADED_BYTES)
     fields = list(stored.schema)
     return [
         pa.RecordBatch.from_arrays(_pick(columns, fields, _without_offsets(batch), batch.num_rows), schema=schema)

@@ -27,7 +27,7 @@ final class Pages {
         if (chunk.available() == 0) {
             throw new IOException("a column ends before its rows do");
         }
-        PageHeader header = readHeader();
+        PageHeader header = readHeader(chunk);
         if (header.compressed_page_size > chunk.available()
                 || header.uncompressed_page_size > Limits.MAX_FILE_BATCH_BYTES) {
             throw new IOException("a page claims to be too large");
@@ -59,7 +59,7 @@ final class Pages {
         return new Page(header, body);
     }
 
-    private PageHeader readHeader() throws IOException {
+    static PageHeader readHeader(InputStream chunk) throws IOException {
         var header = new PageHeader();
         try {
             header.read(ThriftInput.of(chunk, chunk.available()));

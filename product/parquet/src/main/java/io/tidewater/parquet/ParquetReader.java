@@ -36,6 +36,11 @@ public final class ParquetReader {
 
     /** Which file this is, and whose fault it is if it cannot be read. */
     record Origin(String name, ErrorCode code) {
+        /** Whether Tidewater wrote the file. */
+        boolean isOwn() {
+            return code == ErrorCode.CORRUPT;
+        }
+
         interface Step<T> {
             T run() throws IOException;
         }

@@ -165,11 +165,13 @@ public final class RowGroupReader {
             for (Primitive leaf : leaves) {
                 ColumnMetaData chunk = chunk(leaf);
                 ByteBuffer stored = bytes.apply(rangeOf(chunk));
-                var reader = new ChunkReader(
-                        leaf,
-                        chunk,
-                        new ByteArrayInputStream(
-                                stored.array(), stored.arrayOffset() + stored.position(), stored.remaining()));
+                var pages = new ByteArrayInputStream(
+                        stored.array(), stored.arrayOffset() + stored.position(), stored.remaining());
+                if (origin.isOwn()) {
+                    PageHeaders.check(chunk, pages);
+                    pages.reset();
+                }
+                var reader = new ChunkReader(leaf, chunk, pages);
                 readers.put(leaf.column(), reader);
                 groupBytes += chunk.num_values * reader.longestDictionaryEntry();
             }
