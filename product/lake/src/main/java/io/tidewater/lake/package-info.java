@@ -15,7 +15,8 @@
  *       and so has a manifest of only such files.
  *   <li>{@code mSCHEMA-sOLDEST} for a manifest, where OLDEST is the oldest schema among its files. A
  *       {@code .fresh.avro} is folded by the next round, the {@code .working.avro} lists the files that may still be
- *       compacted, and a {@code .settled.avro} is left alone by compaction.
+ *       compacted, and a {@code .settled.avro} is left alone by compaction. One with {@code -aside-} lists
+ *       files that could not be written again.
  *   <li>{@code pRANGE-mSCHEMA-sOLDEST} for a {@code .shelf.avro}, which lists small files for which the working
  *       manifest had no room.
  *   <li>{@code l} for a {@code .list.avro}, and {@code h} for a {@code .history.json}.

@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
@@ -213,7 +214,7 @@ class OutdatedFilesTest {
         table.store.objects.remove(keysOf(table).getFirst());
 
         table.alter(table.schema().addColumn("status", Type.STRING));
-        table.maintain();
+        assertThatThrownBy(table::maintain).hasMessageContaining("missing");
 
         assertThat(table.rewrittenRows).isEqualTo(2);
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).hasSize(1);
@@ -272,7 +273,7 @@ class OutdatedFilesTest {
         assertThat(table.icebergKeys()).anyMatch(key -> key.contains("-c0-t1_1_0-s0-"));
         table.finish(round);
 
-        assertThat(table.base.wantsMaintenance()).isFalse();
+        assertThat(table.lake.mayBeMisread(table.definition, table.base)).isTrue();
         assertThat(keysOf(table)).isEqualTo(before);
         assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
     }
@@ -393,6 +394,44 @@ class OutdatedFilesTest {
 
         assertThat(table.rewrittenRows).isEqualTo(5);
         assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
+    }
+
+    @Test
+    void aMissingFileIsNamedHoldsUpNoOtherAndIsWrittenAgainOnceItIsBack() {
+        var table = new TestTable("id int, part int", "part");
+        table.append(Rows.of(table.schema(), 2, id -> List.of(id, id)));
+        String key = keysOf(table).getFirst();
+        byte[] bytes = table.store.objects.remove(key);
+        table.alter(table.schema().addColumn("status", Type.STRING));
+
+        assertThatThrownBy(table::maintain).hasMessageContaining(key);
+        assertThat(table.rewrittenRows).isOne();
+        for (int commit = 0; commit < 16; commit++) {
+            table.append(Rows.of(table.schema(), 1, id -> List.of(id, 0, "new")));
+        }
+        assertThatThrownBy(table::maintain).hasMessageContaining(key);
+        assertThat(keysOf(table)).hasSizeLessThan(4);
+        assertThat(table.lake.mayBeMisread(table.definition, table.base)).isTrue();
+
+        table.store.objects.put(key, bytes);
+        table.maintain();
+
+        assertThat(highestIds(table)).containsOnly(3);
+    }
+
+    @Test
+    void norDoesItHoldUpAPurge() {
+        var table = new TestTable("id int, part int", "part");
+        table.append(Rows.of(table.schema(), 2, id -> List.of(id, id)));
+        table.delete("part = 0");
+        table.store.objects.remove(keysOf(table).getFirst());
+        table.alter(table.schema().addColumn("status", Type.STRING));
+        assertThatThrownBy(table::maintain).hasMessageContaining("missing");
+
+        table.nowMillis = table.base.purgeAtMillis();
+        table.finish(table.startRewrite());
+
+        assertThat(table.store.objects.keySet()).noneMatch(key -> key.endsWith(".parquet"));
     }
 
     private static Upkeep upkeepIfNamed(TestTable table, String stem) {

@@ -94,14 +94,14 @@ class SortingTest {
     }
 
     @Test
-    void aDamagedFileIsNotTriedForEver() {
+    void aDamagedFileIsSetAsideOnceAndThenFailsTheRoundsThatOnlyTryItAgain() {
         table.append(Rows.edges(table.schema(), 5, random));
         table.store.objects.replaceAll((key, bytes) -> key.endsWith(".parquet") ? new byte[bytes.length] : bytes);
         table.change(new DefinitionChange.SortBy(List.of("origin")));
 
         table.finish(table.startRewrite());
 
-        assertThat(table.base.wantsMaintenance()).isFalse();
+        assertThatThrownBy(table::startRewrite).hasMessageContaining(".parquet");
     }
 
     private void append() {

@@ -50,6 +50,10 @@ public final class History {
         public static Change none(Metadata table) {
             return new Change(0, table.properties(), List.of(), List.of());
         }
+
+        public boolean isNoneIn(Metadata table) {
+            return obsolete.isEmpty() && properties.equals(table.properties());
+        }
     }
 
     private final LakeStore store;

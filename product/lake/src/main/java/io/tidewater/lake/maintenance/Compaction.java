@@ -14,9 +14,11 @@ import io.tidewater.lake.object.SortMarks;
 import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -28,7 +30,7 @@ final class Compaction {
     /**
      * @param stored the keys of added files that were stored on the way
      * @param wasted those of files that were stored and are not added
-     * @param unfit outdated files that cannot be written again, being damaged
+     * @param unfit outdated files that cannot be written again, being damaged, each with its failure
      * @param more whether files are left to join that the round had no room for
      */
     record Result(
@@ -36,7 +38,7 @@ final class Compaction {
             Encoded added,
             List<String> stored,
             List<String> wasted,
-            List<DataFile> unfit,
+            Map<DataFile, TidewaterException> unfit,
             boolean more) {}
 
     private final LakeStore store;
@@ -46,12 +48,15 @@ final class Compaction {
     private final List<DataFile> outdated;
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
     private final List<DataFile> removed = new ArrayList<>();
-    private final List<DataFile> unfit = new ArrayList<>();
+    private final Map<String, TidewaterException> unread = new ConcurrentHashMap<>();
+    private final Map<DataFile, TidewaterException> unfit = new LinkedHashMap<>();
 
-    Compaction(LakeStore store, TableDefinition table, List<DataFile> files) {
+    /** @param aside the locations of files that have failed before, and so are joined with no other */
+    Compaction(LakeStore store, TableDefinition table, List<DataFile> files, Set<String> aside) {
         this.store = store;
         this.table = table;
-        this.plan = Policy.plan(files);
+        this.plan = Policy.plan(
+                files.stream().filter(file -> !aside.contains(file.location())).toList());
         int needed = FileSchemas.oldestThatServes(table);
         var ids = FileSchemas.trustedIdsIn(table);
         this.outdated = files.stream()
@@ -74,6 +79,7 @@ final class Compaction {
                             if (cause.code() != ErrorCode.CORRUPT || !renewed.contains(file)) {
                                 throw cause;
                             }
+                            unread.put(file.location(), cause);
                             return false;
                         }));
     }
@@ -127,8 +133,9 @@ final class Compaction {
 
     private CompletableFuture<Void> renew(DataFile file, FileRewriter rewriter, Executor executor) {
         boolean isHeld = contents.containsKey(file.location());
-        if (!isHeld && Policy.isReadWhole(file)) {
-            unfit.add(file);
+        TidewaterException damage = unread.get(file.location());
+        if (damage != null) {
+            unfit.put(file, damage);
             return Futures.done();
         }
         return (isHeld ? CompletableFuture.completedFuture(held(file)) : OpenFile.withFooter(store, file))
@@ -136,7 +143,11 @@ final class Compaction {
                 .whenCompleteAsync(
                         (_, failure) -> {
                             contents.remove(file.location());
-                            (failure == null ? removed : unfit).add(file);
+                            if (failure == null) {
+                                removed.add(file);
+                            } else {
+                                unfit.put(file, TidewaterException.from(failure));
+                            }
                         },
                         executor)
                 .exceptionally(failure -> {

@@ -45,6 +45,9 @@ public final class Policy {
     /** By all the tables of a node. Entries take many times their stored size while they are in memory. */
     static final long RELISTED_AT_ONCE_BYTES = 4 * WORKING_MANIFEST_BYTES;
 
+    /** In the name of a manifest whose files could not be written again. They are tried once nothing else is left to write. */
+    static final String ASIDE = "-aside-";
+
     /** Groups of files that each become one file; {@code more} if others had to wait for the next round. */
     record Plan(List<List<DataFile>> groups, boolean more) {
         List<DataFile> inputs() {
@@ -128,11 +131,11 @@ public final class Policy {
                             all.stream().filter(manifest -> manifest.files() == 0))
                     .toList();
         }
-        UnaryOperator<List<Manifest>> toRenew =
-                StaleManifests.withOutdatedFiles(all, table).isEmpty()
-                        ? some -> unsorted(table, some)
-                        : some -> StaleManifests.withOutdatedFiles(some, table);
-        List<Manifest> outdated = toRenew.apply(all);
+        List<Manifest> outdated = nextToRenew(table, all);
+        var wanted = outdated.stream().map(Manifest::path).collect(Collectors.toSet());
+        UnaryOperator<List<Manifest>> toRenew = some -> some.stream()
+                .filter(manifest -> wanted.contains(manifest.path()))
+                .toList();
         List<Manifest> busiest = ofBusiestSpec(all);
         List<Manifest> manifests = outdated.isEmpty() || countFresh(busiest) >= MIN_COMMITS_PER_ROUND
                 ? busiest
@@ -149,6 +152,23 @@ public final class Policy {
             toRenew.apply(manifests).stream().limit(1).forEach(chosen::add);
         }
         return chosen;
+    }
+
+    private static List<Manifest> nextToRenew(TableDefinition table, List<Manifest> all) {
+        return Stream.of(all.stream().filter(manifest -> !isAside(manifest)).toList(), all)
+                .flatMap(some -> Stream.of(StaleManifests.withOutdatedFiles(some, table), unsorted(table, some)))
+                .filter(some -> !some.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    static boolean isAside(Manifest manifest) {
+        return manifest.path().indexOf(ASIDE, manifest.path().lastIndexOf('/')) >= 0;
+    }
+
+    /** Whether folding these is worth nothing unless some file is written again. */
+    static boolean onlyTriesAgain(List<Manifest> folded) {
+        return folded.stream().anyMatch(Policy::isAside) && countFresh(folded) < MIN_COMMITS_PER_ROUND;
     }
 
     /** The outdated files that a round takes on besides its plan: those that it has room for, and at least one. */

@@ -21,7 +21,6 @@ import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -134,7 +133,7 @@ public final class Rewriter {
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
-            var compaction = new Compaction(store, table, files);
+            var compaction = new Compaction(store, table, files, asideAmong(fetched));
             var encoder = new DataFileEncoder(spec, keyPrefix + "c", table.schemaId());
             return compaction
                     .fetch()
@@ -150,6 +149,13 @@ public final class Rewriter {
         private Rewrite fold(
                 Entries entries, List<DataFile> files, Compaction.Result compacted, History.Change tidied) {
             List<DataFile> removed = compacted.removed();
+            if (!compacted.unfit().isEmpty()
+                    && removed.isEmpty()
+                    && Policy.onlyTriesAgain(folded)
+                    && tidied.isNoneIn(metadata)) {
+                // So the status names the file, and the next try waits.
+                throw compacted.unfit().values().iterator().next();
+            }
             Entries compactedEntries =
                     manifests.describe(TableSpecs.only(spec), compacted.added().files());
             List<DataFile> added = compactedEntries.withoutStatistics();
@@ -158,7 +164,7 @@ public final class Rewriter {
             }
             var working = new ArrayList<>(files);
             working.removeAll(new HashSet<>(removed));
-            working.removeAll(new HashSet<>(compacted.unfit()));
+            working.removeAll(compacted.unfit().keySet());
             working.addAll(added);
             int perManifest = Policy.filesPerManifest(table, folded);
             boolean ofShelves = !folded.isEmpty() && folded.getFirst().is(Kind.SHELF);
@@ -174,14 +180,8 @@ public final class Rewriter {
                 write(all, shelf.files(), List.of(), shelf.kind(), oldestSchemaOf(shelf.files()), shelf.stem());
             }
             if (!compacted.unfit().isEmpty()) {
-                // Named as if they were renewed, so that no round tries again before the schema next changes.
-                write(
-                        all,
-                        compacted.unfit(),
-                        List.of(),
-                        Kind.SETTLED,
-                        table.schemaId(),
-                        SortMarks.of(table.rules().sorting().id()) + "-");
+                List<DataFile> unfit = List.copyOf(compacted.unfit().keySet());
+                write(all, unfit, List.of(), Kind.SETTLED, oldestSchemaOf(unfit), Policy.ASIDE);
             }
             // A removed file's entry is as long as any, and a round may remove several manifests' worth.
             boolean apart = removed.size() > perManifest / 4;
@@ -259,6 +259,18 @@ public final class Rewriter {
                     ? ManifestEntry.compacted(file, snapshotId, metadata)
                     : ManifestEntry.kept(file, earlier);
         }
+    }
+
+    private static Set<String> asideAmong(Manifests.Fetched fetched) {
+        var locations = new HashSet<String>();
+        for (int i = 0; i < fetched.manifests().size(); i++) {
+            Manifest manifest = fetched.manifests().get(i);
+            if (Policy.isAside(manifest)) {
+                Manifests.parseLocations(manifest, fetched.contents().get(i))
+                        .forEach(file -> locations.add(file.location()));
+            }
+        }
+        return locations;
     }
 
     private static List<List<DataFile>> evenly(List<DataFile> files, int most) {
