@@ -15,3 +15,6 @@ It compares changes and not totals, or a table that is already damaged could nev
 It does not see a writer that swaps one file for another of as many rows. That would take a read of every new manifest.
 
 A failed check stops that table's change with `internal`. The cost is a pass over the manifest list for each snapshot, and one more parse for each commit. It was not measured.
+
+`CommitCheckTest` makes each kind of change leave files out, and requires a refusal. `DrawnUpgradesTest` audits a table like those of 0.1 after each of its drawn changes.
+`FixtureTest` changes every release's sample tables in a drawn order. Those two were written after the fixes.

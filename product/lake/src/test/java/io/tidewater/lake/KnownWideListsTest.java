@@ -3,13 +3,18 @@ package io.tidewater.lake;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Type;
 import io.tidewater.core.port.Block;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
-/** An open bug: rows whose wide list is by turns null and empty cost a level in every leaf. */
+/** Open bugs of lists whose elements have very many fields. */
 class KnownWideListsTest {
     @Test
     @ExpectedToFail(value = "N51: only runs of like rows are cheap", withExceptions = MultipleFailuresError.class)
@@ -22,5 +27,21 @@ class KnownWideListsTest {
 
         assertSoftly(fault ->
                 fault.assertThat(table.packed(rows.build())).allMatch(block -> block.form() == Block.Form.COLUMNS));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N202: each added field takes memory for each of a list's elements",
+            withExceptions = MultipleFailuresError.class)
+    void aVeryLongListIsReadAfterManyFieldsAreAddedInsideIt() {
+        var table = new TestTable("stops list<struct<n int>>");
+        table.append(RowBatch.builder(table.schema())
+                .addRow(Map.of("stops", Collections.nCopies(100_000, Map.of("n", 1))))
+                .build());
+        String fields = IntStream.range(0, 200).mapToObj(n -> "f" + n + " long").collect(Collectors.joining(", "));
+        table.alter(table.schema().addColumn("stops.detail", Type.parse("struct<" + fields + ">")));
+
+        assertSoftly(fault ->
+                fault.assertThatCode(() -> table.scan(table.schema(), null)).doesNotThrowAnyException());
     }
 }

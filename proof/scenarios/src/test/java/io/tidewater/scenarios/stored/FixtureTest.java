@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -39,9 +40,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -98,6 +101,44 @@ class FixtureTest {
                             .finished())
                     .isTrue();
             assertOpensWhole(rig, fixture);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("fixtures")
+    void keepsItsRowsThroughChangesInADrawnOrder(Path fixture, @TempDir Path dir) throws IOException {
+        try (Rig rig = rigOn(Sample.STORE, dir)) {
+            upload(fixture, rig.store());
+            rig.cluster().startNodes();
+            Tidewater client = rig.client();
+            var random = new Random(fixture.getFileName().toString().hashCode());
+            for (Sample.Table table : Sample.TABLES) {
+                String name = table.name();
+                var ids = new ArrayList<>(
+                        LongStream.range(0, table.rows()).boxed().toList());
+                Long doomed = random.nextLong(table.rows() + 1);
+                var changes = new ArrayList<Runnable>(List.of(
+                        () -> client.checkpoint(name),
+                        () -> client.sortBy(name, List.of("id desc")),
+                        () -> client.partitionBy(name, List.of("bucket(3, id)")),
+                        () -> {
+                            client.addColumn(name, "drawn", Type.parse("decimal(4,0)"));
+                            client.widenColumn(name, "drawn", Type.parse("decimal(20,0)"));
+                        },
+                        () -> {
+                            client.delete(name, "id = " + doomed);
+                            ids.remove(doomed);
+                        }));
+                Collections.shuffle(changes, random);
+                for (Runnable change : changes) {
+                    change.run();
+                    assertThat(client.scan(name, ScanRequest.all()).readAll().rows())
+                            .as(name)
+                            .map(row -> ((Number) row.get("id")).longValue())
+                            .containsExactlyInAnyOrderElementsOf(ids);
+                }
+            }
+            rig.killAndVerify();
         }
     }
 
