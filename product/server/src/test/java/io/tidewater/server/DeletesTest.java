@@ -221,6 +221,23 @@ class DeletesTest {
                 .hasMessageNotContaining("no longer kept");
     }
 
+    @Test
+    void replacingNothingWithNothingLeavesATableWithoutASnapshot() {
+        node.createTable("gone.never", 2);
+        try (var out = tidewater.transaction("gone.never", "job")) {
+            out.commit("none", List.of(), "id = 0");
+            Receipt empty = tidewater.checkpoint("gone.never");
+            out.append(rows(1, 2));
+            out.commit("one", List.of(), "id = 1");
+
+            assertThat(empty.snapshotId()).isNull();
+            assertThat(tidewater.count(
+                            tidewater.checkpoint("gone.never"),
+                            ScanRequest.all().withSince(empty.position())))
+                    .isOne();
+        }
+    }
+
     private static List<Map<String, Long>> rows(long from, long to) {
         return LongStream.range(from, to).mapToObj(id -> Map.of("id", id)).toList();
     }

@@ -144,6 +144,7 @@ public final class StoreAccess {
                     inTime(doubt, trials.run(doubt.trial))
                             .whenComplete((_, failure) -> weigh(doubt, failure == null ? null : describe(failure)));
                 } else {
+                    trials.cleanUpAfter(doubt.trial);
                     weigh(doubt, null);
                 }
             });

@@ -43,19 +43,33 @@ public final class Trials {
         if (!like.writes()) {
             return like.key().endsWith("/") ? store.peekAfter(like.key(), "") : store.peek(like.key(), 0, 1);
         }
-        var zeros = new byte[Math.clamp(like.sizeBytes(), 0, MOST_BYTES)];
-        Optional<String> inLog = Keys.trialBeside(like.key());
-        if (inLog.isPresent()) {
-            return write(inLog.get(), zeros);
-        }
-        String key = siblingOf(like.key(), zeros.length);
-        if (UploadKey.of(like.key()).isEmpty() || key.equals(like.key())) {
+        var zeros = new byte[sizeOf(like)];
+        Optional<String> key = keyBeside(like);
+        if (key.isEmpty()) {
             // The protocol lists its other folders, which must hold nothing foreign.
             String probe =
                     Striping.PROBES + store.buckets().numberOf(like.key()).orElse(0);
             return store.overwrite(probe, zeros).thenRun(() -> store.overwrite(probe, new byte[0]));
         }
-        return write(key, zeros);
+        return write(key.get(), zeros);
+    }
+
+    /** For a trial that a peer has not answered. It may have made its write, and ended before it could take that away. */
+    public void cleanUpAfter(Call<Reply.Done> trial) {
+        if (trial instanceof Call.TryRequest like && like.writes()) {
+            keyBeside(like).ifPresent(key -> delete(key, FIRST_REPEAT));
+        }
+    }
+
+    private static int sizeOf(Call.TryRequest like) {
+        return Math.clamp(like.sizeBytes(), 0, MOST_BYTES);
+    }
+
+    private static Optional<String> keyBeside(Call.TryRequest like) {
+        return Keys.trialBeside(like.key())
+                .or(() -> UploadKey.of(like.key())
+                        .map(_ -> siblingOf(like.key(), sizeOf(like)))
+                        .filter(key -> !key.equals(like.key())));
     }
 
     /** Whether this is what a trial writes. */

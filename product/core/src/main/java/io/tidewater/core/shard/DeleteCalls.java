@@ -80,37 +80,38 @@ final class DeleteCalls {
     /** The cut comes first, so that it is as early as can be. One whose filter proves wrong does no harm. */
     CompletableFuture<Reply> begin(Call.BeginDelete call) {
         var ref = new TabletRef(call.table(), null, 0);
-        return context.log()
-                .commit(new LogRecord.MakeCut(ref, call.id()), Pace.NOW)
-                .thenCompose(_ -> {
-                    Tablet home = lookup.existing(ref);
-                    TableDefinition table = home.definition();
-                    SavedCut cut = cutOf(home, call.id());
-                    place(home, cut);
-                    return parse(call.where(), table.schema())
-                            .thenCompose(_ -> waiters.until(
-                                    home,
-                                    () -> home.cuts()
-                                            .named(cut.id())
-                                            .map(SavedCut::isPlaced)
-                                            .orElse(true)))
-                            .thenApply(_ -> new Reply.DeleteBegun(table.id(), table.schemaId(), cut.atMillis()));
-                });
+        return context.log().commit(cutAt(ref, call.id()), Pace.NOW).thenCompose(_ -> {
+            Tablet home = lookup.existing(ref);
+            TableDefinition table = home.definition();
+            SavedCut cut = cutOf(home, call.id());
+            place(home, cut);
+            return parse(call.where(), table.schema())
+                    .thenCompose(_ -> waiters.until(
+                            home,
+                            () -> home.cuts()
+                                    .named(cut.id())
+                                    .map(SavedCut::isPlaced)
+                                    .orElse(true)))
+                    .thenApply(_ -> new Reply.DeleteBegun(table.id(), table.schemaId(), cut.atMillis()));
+        });
     }
 
     CompletableFuture<Reply> cut(Call.CutTablet call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        return context.log()
-                .commit(new LogRecord.MakeCut(ref, call.id()), Pace.NOW)
-                .thenApply(_ -> {
-                    Tablet tablet = lookup.existing(ref);
-                    merger.trigger(tablet);
-                    return new Reply.Sealed(
-                            call.tableId(),
-                            tablet.definition().tablets(),
-                            cutOf(tablet, call.id()).generations().getFirst(),
-                            null);
-                });
+        return context.log().commit(cutAt(ref, call.id()), Pace.NOW).thenApply(_ -> {
+            Tablet tablet = lookup.existing(ref);
+            merger.trigger(tablet);
+            return new Reply.Sealed(
+                    call.tableId(),
+                    tablet.definition().tablets(),
+                    cutOf(tablet, call.id()).generations().getFirst(),
+                    null);
+        });
+    }
+
+    private LogRecord.MakeCut cutAt(TabletRef tablet, String id) {
+        return new LogRecord.MakeCut(
+                tablet, id, context.env().level().current() >= 4 ? context.commitTimeMillis() : null);
     }
 
     private void place(Tablet home, SavedCut cut) {

@@ -148,8 +148,11 @@ public final class Publisher {
      */
     public CompletableFuture<Void> catchUp(Tablet home, boolean needs, boolean anyFiles) {
         long merged = home.generations().mergedThrough();
-        BooleanSupplier caughtUp =
-                () -> home.generations().retiredThrough() >= merged && !(needs && !anyFiles && holdsBack(home));
+        Line line = lines.get(home);
+        List<Merge> offered = needs && line != null ? List.copyOf(line.offered.keySet()) : List.of();
+        BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged
+                && offered.stream().allMatch(merge -> isPublished(home, merge))
+                && !(needs && !anyFiles && holdsBack(home));
         if (!home.isHome() || caughtUp.getAsBoolean()) {
             return Futures.done();
         }

@@ -172,6 +172,10 @@ public final class Committer {
                             listing)
                     .list(staged)
                     .thenApply(listed -> commit -> {
+                        if (commit.sequence() == 0 && listed.manifests().isEmpty()) {
+                            // Followers know by its position that the table has never had a row.
+                            return commit.finish(false);
+                        }
                         replaced.ifPresent(removal -> sifter.apply(removal, commit, table, keyPrefix, nowMillis));
                         Summary summary = commit.parentSummary()
                                 .afterCommit(staged.batches().size(), listed.amount(), staged.replaces() != null);

@@ -16,9 +16,11 @@ import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,32 @@ class HandicapTest {
             assertThat(checkpoint)
                     .as("a checkpoint that either peer could finish")
                     .isCompleted();
+        }
+    }
+
+    @Test
+    void aTrialIsDeletedThoughThePeerThatWroteItNeverAnswers() {
+        try (var story = new Story()) {
+            story.write(1);
+            Machine owner = story.owner();
+            var refusal = story.when(sentBy(owner).and(uploading(ToyLake.DATA_SUFFIX)), Fate.FAILS);
+            var writer = new AtomicReference<Host>();
+            var trial = story.hold(request -> {
+                boolean isTrial = request.puts() && request.key().contains("-trial");
+                return isTrial && writer.compareAndSet(null, request.sender());
+            });
+            story.client.checkpoint(ORDERS);
+            story.untilHit(trial);
+
+            refusal.lift();
+            trial.lift();
+            story.until(
+                    () -> story.cluster.store().objects().keySet().stream().anyMatch(key -> key.contains("-trial")));
+            writer.get().kill();
+            story.pass(120);
+
+            assertThat(story.owner()).isEqualTo(owner);
+            assertThat(story.cluster.store().objects().keySet()).noneMatch(key -> key.contains("-trial"));
         }
     }
 

@@ -11,12 +11,15 @@ import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Deletes and replacements that meet lagging tablets, takeovers, rivals and clients that go away. */
 class RemovingRowsTest {
@@ -71,6 +74,19 @@ class RemovingRowsTest {
         story.checkpoint();
 
         assertThat(story.rowsInBase()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 8", "-8, 0"})
+    void aWrongClockDoesNotMakeOneDeleteEndAnother(int daysWrongAtFirst, int daysWrongLater) {
+        story.cluster.machines().forEach(machine -> machine.setClockError(Duration.ofDays(daysWrongAtFirst)));
+        story.writeTo(0, 3);
+        var finish = story.await(story.client.beginDelete(ORDERS, 0, Long.MAX_VALUE));
+
+        story.cluster.machines().forEach(machine -> machine.setClockError(Duration.ofDays(daysWrongLater)));
+        story.await(story.client.beginDelete(ORDERS, 0, 0));
+
+        assertThat(story.await(finish.get())).isEqualTo(3);
     }
 
     @Test

@@ -34,4 +34,21 @@ class SlowVersionsTest {
         story.await(writer.append(1));
         story.until(() -> story.tablet(0).generations().mergedThrough() == generation);
     }
+
+    @Test
+    void aLookUpDoesNotPassOverAnotherTabletsMergeThatCannotBePublished() {
+        try (var spread = new Story(Story.hasty(), 2)) {
+            spread.writeTo(1, 1);
+            var versions = spread.hold(Story.uploading(".metadata"));
+            spread.await(spread.client.seal(Story.ORDERS));
+            spread.untilHit(versions);
+
+            var scan = spread.client.scan(Story.ORDERS, true);
+            spread.pass(10);
+            assertThat(scan).isNotDone();
+
+            versions.lift();
+            assertThat(spread.await(scan)).isOne();
+        }
+    }
 }

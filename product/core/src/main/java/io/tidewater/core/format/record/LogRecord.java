@@ -264,8 +264,13 @@ public sealed interface LogRecord {
 
     record Seal(TabletRef tablet) implements OfTablet {}
 
-    /** Seals, and remembers the place under a delete's id. */
-    record MakeCut(TabletRef tablet, String id) implements OfTablet {}
+    /**
+     * Seals, and remembers the place under a delete's id.
+     *
+     * @param storeMillis the time by the store's clock, since the log object's is the node's own
+     */
+    record MakeCut(
+            TabletRef tablet, String id, @Since(4) @Nullable Long storeMillis) implements OfTablet {}
 
     /** At the home: the tablet with this index has made that cut after this generation. */
     record Placed(TabletRef tablet, String id, int index, long generation) implements OfTablet {}

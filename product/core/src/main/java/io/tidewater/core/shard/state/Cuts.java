@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -81,8 +82,10 @@ public final class Cuts {
         return together;
     }
 
-    /** A repeat leaves the cut where it is. */
-    void make(String id, Generations own, int tablets, long atMillis) {
+    /** A repeat leaves the cut where it is. Either clock may be wrong, so a cut is dated by the later and aged by the earlier. */
+    void make(LogRecord.MakeCut record, Generations own, int tablets, long nodeMillis) {
+        String id = record.id();
+        long storeMillis = Objects.requireNonNullElse(record.storeMillis(), nodeMillis);
         if (named(id).isPresent()) {
             return;
         }
@@ -90,10 +93,12 @@ public final class Cuts {
         var generations = new ArrayList<>(Collections.nCopies(isHome ? tablets : 1, SavedCut.UNPLACED));
         generations.set(0, own.sealedThrough());
         while (!cuts.isEmpty()
-                && (cuts.size() >= MOST_CUTS || atMillis - cuts.getFirst().atMillis() > KEPT_MILLIS)) {
+                && (cuts.size() >= MOST_CUTS
+                        || Math.min(nodeMillis, storeMillis) - cuts.getFirst().atMillis() > KEPT_MILLIS)) {
             cuts.removeFirst();
         }
-        cuts.add(new SavedCut(id, atMillis, List.copyOf(generations), Long.MAX_VALUE, List.of(), 0));
+        cuts.add(new SavedCut(
+                id, Math.max(nodeMillis, storeMillis), List.copyOf(generations), Long.MAX_VALUE, List.of(), 0));
     }
 
     /** If the tablet's later rows are published already, they passed for earlier ones. The cut is then forgotten, and its delete fails. */

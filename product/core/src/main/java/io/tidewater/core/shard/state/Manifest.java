@@ -297,7 +297,7 @@ public final class Manifest implements LogState {
                         tablet.definition().tablets(),
                         tablet.generations().sealedThrough());
             }
-            case LogRecord.MakeCut cut -> tablet.cut(cut.id(), writtenAtMillis);
+            case LogRecord.MakeCut cut -> tablet.cut(cut, writtenAtMillis);
             case LogRecord.Placed placed -> tablet.place(placed);
             case LogRecord.Merged merged -> {
                 if (merged.merge().to()

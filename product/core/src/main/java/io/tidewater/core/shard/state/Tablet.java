@@ -278,8 +278,8 @@ public final class Tablet {
                 definition.schemas().stream().map(shared::share).toList());
     }
 
-    void cut(String id, long atMillis) {
-        cuts.make(id, generations, definition.tablets(), atMillis);
+    void cut(LogRecord.MakeCut cut, long atMillis) {
+        cuts.make(cut, generations, definition.tablets(), atMillis);
         if (home != null) {
             cuts.settle(home.published());
         }
