@@ -1,4 +1,4 @@
-"""Checks the pages of a table's Parquet files. No checksum covers their headers, so those are held against the footer."""
+"""Checks the pages of data files. No checksum covers their headers, so those are held against the footer."""
 
 import zlib
 from dataclasses import dataclass
