@@ -158,7 +158,7 @@ def stage_across_the_loss_of_a_column(frail: FrailCluster, launcher: str) -> tup
             undone = client.checkpoint(TABLE).pinned_name
             stage = ("transaction", "stage", TABLE, "-", "--format", "jsonl")
             task = subprocess.Popen(
-                [launcher, *stage], env=CLEAN_ENV | frail.env, stdin=subprocess.PIPE, stderr=subprocess.PIPE
+                [launcher, *stage], env={**CLEAN_ENV, **frail.env}, stdin=subprocess.PIPE, stderr=subprocess.PIPE
             )
             assert task.stdin
             # It takes these from the pipe only once it has read the table.

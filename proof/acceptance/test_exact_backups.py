@@ -1,14 +1,16 @@
 """A backup that exits with 0 can be restored, and a restore that does is exact."""
 
 import base64
+import itertools
 import json
 import uuid
 
 import pytest
 
+from clocks import wrong_clock
 from frail import FrailCluster
-from harness import PATIENCE_S
-from repairs import NO_PACKS, TABLE, Writer, create, delete, notes, post, stop_nodes
+from harness import PATIENCE_S, wait_until
+from repairs import NO_PACKS, TABLE, Writer, await_heartbeats, create, delete, notes, post, stop_nodes
 from test_backup import NEW, VAULT, connect, keys, kill_at, objects, on_key, paused_at, refusal, serve
 
 CLUSTER = "s3://lake/frail"
@@ -155,3 +157,41 @@ def test_a_restored_cluster_still_tells_a_repeated_batch_of_a_part_from_other_ro
 
     assert stage(staged, "first") is stage(committed, "first") is None
     assert (stage(staged, "other"), stage(committed, "other")) == ("offset_overlap", "commit_forgotten")
+
+
+def test_added_buckets_in_the_wrong_order_are_refused(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    for name in ("one", "two"):
+        frail.run("bucket", "add", f"s3://lake/{name}", "--yes")
+    names = map("shop.t{}".format, itertools.count())
+    with connect(frail) as client:
+        wait_until(
+            lambda: client.create_table(next(names), {"id": "int64"}) and keys(frail, "two/objects/"),
+            "a table in the last bucket",
+        )
+    stop_nodes(frail)
+
+    swapped = refusal(frail, "restore", "--from", f"{CLUSTER},s3://lake/two,s3://lake/one", "--store", NEW)
+
+    assert "in the order" in swapped
+    frail.run("restore", "--from", f"{CLUSTER},s3://lake/one,s3://lake/two", "--store", NEW)
+
+
+def test_a_resumed_restore_gives_a_part_its_whole_time(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    with connect(frail) as client:
+        part = client.stage(TABLE, [{"note": "staged"}])
+    stop_nodes(frail)
+    restore = ("restore", "--from", CLUSTER, "--store", NEW)
+    today, frail.env = frail.env, frail.env | wrong_clock(-30 * 86_400)
+    kill_at(frail, "/snapshots/", *restore)
+    frail.env = today
+
+    frail.run(*restore)
+
+    serve(frail, NEW, "--sweep-interval=100ms")
+    await_heartbeats(frail)
+    with connect(frail) as client, client.transaction(TABLE, "load") as out:
+        out.commit("done", parts=[part])
+    assert notes(frail) == ["staged"]

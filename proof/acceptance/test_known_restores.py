@@ -1,13 +1,18 @@
 """What the guarantees assume away: a store that loses confirmed writes, and every trace of them."""
 
 import json
+import os
+import subprocess
+
+import pytest
 
 from frail import FrailCluster
+from harness import PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, stop_nodes
 from test_after_a_loss import stage_across_the_loss_of_a_column
-from test_backup import NEW, TWO, lose_all_of_a_split_shards_child
+from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
 from test_restore import back_up_one_row
 
 
@@ -66,3 +71,27 @@ def test_an_old_clients_part_for_a_lost_column_is_refused(frail: FrailCluster) -
 
     with the_fault():
         assert b"error" in errors
+
+
+@known("N249: a backup holds the logged rows of all of a table's tablets at once")
+def test_a_backup_needs_no_more_memory_for_a_table_that_is_spread_over_many_shards(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    frail.heap_mib = 1536
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=768MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    frail.start_nodes(*NO_PACKS, "--shards=16", "--merge-age=100000h")
+    with connect(frail) as client:
+        client.create_table(TABLE, {"body": "binary"}, tablets=64)
+        for job in range(160):
+            with client.stream(TABLE, f"job-{job}") as stream:
+                for _ in range(4):
+                    stream.append([{"body": os.urandom(200_000)}])
+                    stream.flush()
+    frail.env["TIDEWATER_JAVA_OPTS"] = "-Xmx96m"
+
+    with frail.spawn("backup", "--to", VAULT, stderr=subprocess.PIPE) as backup:
+        errors = backup.communicate(timeout=PATIENCE_S)[1]
+
+    with the_fault():
+        assert b"OutOfMemoryError" not in errors
+    assert backup.returncode == 0, errors

@@ -7,6 +7,7 @@
 **Cause.** Mending fenced a wound-back home's writers, and left its rules in force. `restore --yes` did the same.
 
 **Fix.** `accept-loss` turns off the retention of each table whose home is wound back, and a restore that of each table which a loss names. Both say what it was.
+If every log is short, namespaces' defaults may have come back too, and are turned off as well.
 
 **Test.** `test_a_retention_does_not_come_back_with_a_shortened_log` failed before, for both commands.
 

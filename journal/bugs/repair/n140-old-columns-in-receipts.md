@@ -13,3 +13,5 @@
 **Rejected.** A mark that makes nodes hold receipts back. It needs a stored field, and leaves `table locations` wrong.
 
 **Cost.** A few uploads for each such table.
+
+**The simulator** then failed at seed 279, since its archive of uploads saw only the nodes' requests. It now also takes what the command has stored.

@@ -11,5 +11,3 @@
 **Test.** `test_a_staged_part_is_never_left_out_in_silence` failed before.
 
 **Cost.** A part that is lost before any backup has it stops backups until it expires, or its table is dropped.
-
-**Also.** Restored parts were dated by the destination's first run, so those of a restore that was resumed much later expired at once. They are now dated by the run that copies them. That was found by reading, and has no test.

@@ -11,6 +11,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.repair.backup.BackupSource;
@@ -39,6 +40,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Opens what a backup or a restore reads. Its methods block, and write nothing. */
 public final class Sources {
@@ -94,6 +96,7 @@ public final class Sources {
             if (number >= given.size()) {
                 requireAddedTo(first, new BlockingBucket(opener.apply(recorded.get(number - count))));
             } else {
+                requireNumbered(new BlockingBucket(given.get(number)), number, count);
                 // A first bucket that was wound back has lost the records of later ones.
                 store.buckets().add(number, given.get(number).locationOf(""));
                 added.put(store.buckets().added().get(number - count), given.get(number));
@@ -144,6 +147,21 @@ public final class Sources {
                 .ifPresent(ours -> given.stream()
                         .map(BlockingBucket::new)
                         .forEach(bucket -> Identity.in(bucket).ifPresent(theirs -> ours.requireSame(theirs, bucket))));
+    }
+
+    /** An added bucket's keys have its number, also in a copy. One that has none holds nothing to restore. */
+    private static void requireNumbered(BlockingBucket added, int number, int firstBuckets) {
+        Stream.of(TableFolders.ALL, Keys.MIRRORS, Keys.SHARDS)
+                .flatMap(prefix -> added.firstKeys(prefix).stream())
+                .filter(key -> !key.endsWith("/"))
+                .map(key -> ShardStriping.INSTANCE.stripeOf(key, firstBuckets))
+                .filter(own -> own >= firstBuckets)
+                .findFirst()
+                .filter(own -> own != number)
+                .ifPresent(own -> {
+                    throw added.unfit("is bucket " + (own + 1) + " of its cluster, but is given as bucket "
+                            + (number + 1) + ". Give the added buckets in the order in which they were added");
+                });
     }
 
     /** Beside a copy of the first bucket, the original of an added one has gone on changing. */

@@ -3,6 +3,7 @@ package io.tidewater.simulator.check;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.pack.GenerationReader;
@@ -35,6 +36,15 @@ final class Archive implements PackCache {
         if (earlier != null && !Arrays.equals(earlier, upload.bytes())) {
             throw Promise.AcknowledgedRowsAppearOnce.broken(upload + " reuses the name of another object");
         }
+    }
+
+    /** A command's requests pass no observer. */
+    void keepUploadsAmong(Map<String, byte[]> stored) {
+        stored.forEach((key, bytes) -> {
+            if (key.startsWith(Keys.UPLOADS)) {
+                uploads.putIfAbsent(key, bytes);
+            }
+        });
     }
 
     Metadata version(String key) {

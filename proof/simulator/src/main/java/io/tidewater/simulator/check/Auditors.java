@@ -79,6 +79,7 @@ public final class Auditors {
     public void accepted(Repair.Plan plan, ShardId shard, long kept) {
         long firstLostStep = history.stepOf(shard, kept + 1);
         List<TableDefinition> before = history.tables();
+        archive.keepUploadsAmong(objects);
         history.carryOnFromSnapshots();
         List<TableDefinition> after = history.tables();
         Set<String> left = after.stream().map(TableDefinition::id).collect(Collectors.toSet());
