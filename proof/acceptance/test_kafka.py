@@ -114,6 +114,8 @@ def test_the_recipe_through_kills_rebalances_a_reset_and_a_new_topic(
 
     with tidewater.connect(urls, token=TOKEN, ca_file=str(authority)) as client:
         clicks = Clicks(kafka, client)
+        kafka.ask("abort", "clicks", '{"id": -1}')
+        clicks.ends[0] += 2
         submit_until("wrong-0123456789abcdef", "cannot use Tidewater")
         submit_until(TOKEN, '"type":"sink"')
         clicks.flow()

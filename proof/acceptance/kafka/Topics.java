@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -53,6 +54,7 @@ public final class Topics {
                         case "offsets" -> topics.readOffsets(words.get(2).asText());
                         case "commit" -> topics.commit(topic, words.get(2).get(0).asText(), words.get(2).get(1));
                         case "send" -> topics.send(topic, words.get(2));
+                        case "abort" -> topics.abort(topic, words.get(2).asText());
                         case "dead-letters" -> topics.readDeadLetters(topic);
                         default -> throw new IllegalArgumentException(line);
                     };
@@ -75,6 +77,23 @@ public final class Topics {
         }
         for (var each : sent) {
             each.get();
+        }
+        return null;
+    }
+
+    /** The record and its marker take two offsets of partition 0. */
+    private Object abort(String topic, String value) throws Exception {
+        var own = new HashMap<>(settings);
+        own.put("transactional.id", "aborting");
+        try (var aborting = new KafkaProducer<>(own, new StringSerializer(), new StringSerializer())) {
+            aborting.initTransactions();
+            aborting.beginTransaction();
+            long offset = aborting.send(new ProducerRecord<>(topic, 0, "key", value)).get().offset();
+            aborting.abortTransaction();
+            var partition = new TopicPartition(topic, 0);
+            while (admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition).get().offset() < offset + 2) {
+                Thread.sleep(50);
+            }
         }
         return null;
     }

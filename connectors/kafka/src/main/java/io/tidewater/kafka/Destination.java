@@ -47,7 +47,9 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
                     : new TidewaterException(ErrorCode.NO_SUCH_TABLE, message);
         }
         Schema columns = newColumns(
-                        rows, new Schema(List.of()), own -> Optional.of(own).filter(Destination::isWithinLimit))
+                        rows,
+                        new Fitting(List.of(new Schema(List.of()))),
+                        own -> Optional.of(own).filter(Destination::isWithinLimit))
                 .orElseThrow(
                         () -> new BadRowException("table " + table + " cannot be created from this record's fields"));
         TableRules gaining = TableRules.NONE.withGainsColumns(true);
@@ -85,24 +87,29 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
                 });
     }
 
-    private static CompletableFuture<StreamWriter> bringColumns(
-            StreamWriter writer, TableDefinition table, List<Row> rows) {
+    private CompletableFuture<StreamWriter> bringColumns(StreamWriter writer, TableDefinition table, List<Row> rows) {
         Optional<Schema> columns = table.rules().gainsColumns()
-                ? newColumns(rows, table.schema(), own -> gained(table, own))
+                ? newColumns(rows, new Fitting(table.schemas()), own -> gained(table, own))
                 : Optional.empty();
         if (columns.isEmpty()) {
             return CompletableFuture.completedFuture(writer);
         }
-        return writer.bringColumns(columns.get()).handle((schema, thrown) -> {
-            if (thrown != null) {
-                TidewaterException refusal = TidewaterException.from(thrown);
-                if (refusal.code() != ErrorCode.LIMIT_EXCEEDED && refusal.code() != ErrorCode.BAD_ROWS) {
-                    throw refusal;
-                }
-                LOG.warn("Records with new fields will be refused: {}", refusal.getMessage());
-            }
-            return writer;
-        });
+        return writer.bringColumns(columns.get())
+                .thenApply(schema -> writer)
+                .exceptionallyCompose(thrown -> client.tables()
+                        .describe(table.name())
+                        .thenCompose(now -> {
+                            // Another writer's columns may have been in the way of only some of these.
+                            if (now.definition().schemaId() != table.schemaId()) {
+                                return inNewestSchema(writer, now.definition());
+                            }
+                            TidewaterException refusal = TidewaterException.from(thrown);
+                            if (refusal.code() != ErrorCode.LIMIT_EXCEEDED && refusal.code() != ErrorCode.BAD_ROWS) {
+                                throw refusal;
+                            }
+                            LOG.warn("Records with new fields will be refused: {}", refusal.getMessage());
+                            return CompletableFuture.completedFuture(writer);
+                        }));
     }
 
     /**
@@ -110,20 +117,22 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
      *
      * @param with the schema that some new columns would give, unless they would be refused
      */
-    private static Optional<Schema> newColumns(List<Row> rows, Schema known, Function<Schema, Optional<Schema>> with) {
+    private static Optional<Schema> newColumns(List<Row> rows, Fitting table, Function<Schema, Optional<Schema>> with) {
         List<Row> fitting = rows.stream()
-                .filter(row -> Row.newColumns(List.of(row), known)
+                .filter(row -> table.newColumns(List.of(row))
                         .flatMap(with)
-                        .filter(row::fits)
+                        .filter(all -> table.fits(row, all))
                         .isPresent())
                 .toList();
-        // Rows that fit by themselves may disagree on a column's type.
+        // Rows that fit by themselves may disagree on a column's type, or together bring what no table can have. Then
+        // the
+        // earlier ones go first.
         while (true) {
-            Optional<Schema> columns = Row.newColumns(fitting, known);
+            Optional<Schema> columns = table.newColumns(fitting);
             Schema all = columns.flatMap(with).orElse(null);
             List<Row> agreeing = all == null
-                    ? fitting
-                    : fitting.stream().filter(row -> row.fits(all)).toList();
+                    ? fitting.subList(0, fitting.size() / 2)
+                    : fitting.stream().filter(row -> table.fits(row, all)).toList();
             if (agreeing.size() == fitting.size()) {
                 return columns;
             }
@@ -133,10 +142,10 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
 
     private static Optional<Schema> gained(TableDefinition table, Schema columns) {
         try {
-            return Optional.of(table.history().with(columns))
+            return Optional.of(table.history().with(columns).validate())
                     .filter(all -> isWithinLimit(all)
                             && columns.names().stream().noneMatch(table.partitionFields()::containsValue));
-        } catch (TidewaterException formerName) {
+        } catch (TidewaterException refused) {
             return Optional.empty();
         }
     }

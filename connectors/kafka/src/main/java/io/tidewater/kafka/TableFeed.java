@@ -29,6 +29,7 @@ final class TableFeed {
     private final List<Batch> unsent = new ArrayList<>();
     private StreamWriter writer;
     private @Nullable CompletableFuture<StreamWriter> refitting;
+    private Fitting fitting;
     private RowBatchBuilder builder;
     private long builderBytes;
     private Cursor taken;
@@ -38,6 +39,7 @@ final class TableFeed {
         this.writer = writer;
         this.destination = destination;
         this.deadLetters = deadLetters;
+        fitting = new Fitting(writer.table().schemas());
         builder = RowBatch.builder(writer.schema());
         taken = stored();
         cutAt = taken;
@@ -70,11 +72,12 @@ final class TableFeed {
                         writer.table().name(), row.record().originalKafkaOffset());
             }
             Optional<BadRowException> misfit = tryToAdd(row);
-            // One look at the table is enough, since all these rows were written before it.
-            if (misfit.isPresent() && !refitted) {
-                refitted = true;
+            // A look at the table that changes nothing is the last, since all these rows were written before it.
+            while (misfit.isPresent() && !refitted) {
+                int schemaId = writer.table().schemaId();
                 refitting = destination.refit(writer, rows.subList(i, rows.size()));
                 finishRefit();
+                refitted = writer.table().schemaId() == schemaId;
                 misfit = tryToAdd(row);
             }
             long rowBytes = builder.sizeBytes() - builderBytes;
@@ -98,7 +101,7 @@ final class TableFeed {
 
     private Optional<BadRowException> tryToAdd(Row row) {
         try {
-            builder.addRow(row.values());
+            builder.addRow(fitting.valuesOf(row));
             return Optional.empty();
         } catch (BadRowException bad) {
             return Optional.of(bad.atRow(-1));
@@ -111,6 +114,7 @@ final class TableFeed {
             refitting = null;
             if (!writer.schema().equals(builder.schema())) {
                 cut(builder.build());
+                fitting = new Fitting(writer.table().schemas());
                 builder = RowBatch.builder(writer.schema());
             }
         }

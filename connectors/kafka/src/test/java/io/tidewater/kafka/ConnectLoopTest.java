@@ -106,6 +106,18 @@ class ConnectLoopTest {
         assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
     }
 
+    @Test
+    void aTaskThatStartsWhileTheBrokersAreSilentWaitsForThem() {
+        write(() -> "common");
+        brokers.silent = true;
+        workers.getFirst().loop.step();
+
+        brokers.silent = false;
+        catchUp(workers.getFirst());
+
+        assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
+    }
+
     /** Leaves a sink with rows that it has taken and cannot send, and Connect with later records that it must bring again. */
     private Worker stall() {
         IntStream.range(0, 12).forEach(_ -> write(() -> "common"));

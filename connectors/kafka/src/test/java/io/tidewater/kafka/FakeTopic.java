@@ -51,7 +51,8 @@ final class FakeTopic implements Topics {
         write(value, null);
     }
 
-    private void write(Object value, byte[] bytes) {
+    /** The value is what a converter and transforms have made of the bytes. */
+    void write(Object value, byte[] bytes) {
         var schema = value instanceof Struct struct ? struct.schema() : null;
         var original = new ConsumerRecord<byte[], byte[]>(
                 partition.topic(),

@@ -9,6 +9,7 @@ import io.tidewater.client.Tidewater;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -26,6 +27,7 @@ import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -158,6 +160,37 @@ class SinkTest {
 
         assertThat(ids(table)).containsAll(upTo(6));
         assertSoftly(fault -> fault.assertThat(ids(table)).doesNotHaveDuplicates());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a table has one cursor", withExceptions = MultipleFailuresError.class)
+    void aResetStoresADeadLetterThatNowFits() {
+        client.createTable(table, "id long");
+        topic.write(Map.of("id", 0, "url", "/"));
+        topic.writeIds(1, 2);
+        worker(DEAD_LETTERS).catchUp();
+        client.addColumn(table, "url", Type.STRING);
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(2)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Kafka's converter wraps it around", withExceptions = MultipleFailuresError.class)
+    void anIntegerThatOverflowsItsRecordsOwnSchemaIsNotStoredAsAnother() {
+        client.createTable(table, "id long");
+        byte[] bytes = """
+                {"schema": {"type": "struct", "fields": [{"field": "id", "type": "int8"}]}, "payload": {"id": 257}}
+                """.getBytes(StandardCharsets.UTF_8);
+        var converter = new JsonConverter();
+        converter.configure(Map.of(), false);
+        topic.write(converter.toConnectData("clicks", bytes).value(), bytes);
+
+        worker(DEAD_LETTERS).catchUp();
+
+        assertSoftly(fault -> fault.assertThat(ids(table)).doesNotContain(1L));
     }
 
     @Test
@@ -457,15 +490,83 @@ class SinkTest {
         FakeWorker worker = worker(DEAD_LETTERS).poll();
         client.dropColumn(table, "fax");
         topic.write(upTo(2_000).stream().collect(Collectors.toMap(n -> "c" + n, n -> n)));
-        topic.write(Map.of("id", -1, "fax", "2"));
-        topic.write(Map.of("id", 1, "price", 10));
+        topic.write(Map.of("id", 1, "price", 10, "fax", "2"));
         topic.write(Map.of("id", 2, "price", 10.5));
 
         worker.catchUp();
 
         assertThat(client.describeTable(table).schema()).hasToString("id long, price double");
         assertThat(ids(table)).isEqualTo(upTo(3));
-        assertThat(worker.deadLetters).hasSize(2);
+        assertThat(worker.deadLetters).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFormerNameInARecordsSchemaStopsNoNewColumn(boolean renamed) {
+        client.createTable(table, "id long, fax string");
+        client.gainColumns(table, true);
+        var _ = renamed ? client.renameColumn(table, "fax", "telefax") : client.dropColumn(table, "fax");
+        Schema schema = SchemaBuilder.struct()
+                .field("id", Schema.INT64_SCHEMA)
+                .field("fax", Schema.OPTIONAL_STRING_SCHEMA)
+                .field("city", Schema.STRING_SCHEMA)
+                .build();
+        topic.write(new Struct(schema).put("id", 0L).put("city", "Oslo"));
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().row(0)).containsEntry("city", "Oslo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerNamesHoldThroughABadRecordAndARestart(boolean restarted) {
+        client.createTable(table, "id long, page string, fax string, items list<struct<n int>>");
+        String old = "{\"id\": %s, \"page\": \"/\", \"fax\": \"1\", \"items\": [{\"n\": 1}]}";
+        topic.writeJson(old.formatted(0));
+        FakeWorker first = worker(DEAD_LETTERS).catchUp();
+        client.renameColumn(table, "page", "url");
+        client.renameColumn(table, "items.element.n", "count");
+        client.dropColumn(table, "fax");
+        List.of("true", "1", "2, \"url\": \"/\"", "-1, \"url\": \"other\"")
+                .forEach(id -> topic.writeJson(old.formatted(id)));
+
+        FakeWorker worker = (restarted ? worker(DEAD_LETTERS) : first).catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+        assertThat(client.scan(table).readAll().rows())
+                .allSatisfy(row ->
+                        assertThat(row).containsEntry("url", "/").containsEntry("items", List.of(Map.of("count", 1))));
+        assertThat(worker.deadLetters).hasSize(2).last().asString().contains("\"url\": the name appears twice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsWhoseNewFieldsCannotGoTogetherTakeNoOthersWithThem(boolean toATableThatExists) {
+        if (toATableThatExists) {
+            client.createTable(table, "id long");
+            client.gainColumns(table, true);
+        }
+        topic.write(Map.of("id", 0, "log", Map.of("level", 1)));
+        topic.write(Map.of("id", -1, "log.level", 1));
+        var wide = upTo(600).stream().collect(Collectors.toMap(n -> "c" + n, n -> n));
+        topic.write(Map.of("id", 1, "first", wide));
+        topic.write(Map.of("id", -1, "second", wide));
+        topic.write(Map.of("id", 2, "city", "Oslo"));
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).hasSize(2);
+        assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @Test
+    void aFieldThatSpellsANestedColumnsPathIsADeadLetter() {
+        client.createTable(table, "id long, user struct<id long>");
+        client.gainColumns(table, true);
+        topic.write(Map.of("id", -1, "user.id", 1));
+        topic.writeIds(0, 1);
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).hasSize(1);
+        assertThat(ids(table)).isEqualTo(upTo(1));
     }
 
     @Test

@@ -1,0 +1,58 @@
+package io.tidewater.kafka;
+
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.schema.Lexer;
+import java.math.BigDecimal;
+
+/** A number as a record spelt it. The value rules take it by its digits. */
+final class JsonNumber extends Number {
+    private static final long serialVersionUID = 1;
+
+    private final String text;
+    private final BigDecimal exact;
+    private final Number converted;
+
+    JsonNumber(String text, Number parsed) {
+        this.text = text;
+        converted = parsed instanceof Double ? parsed : (Number) parsed.longValue();
+        try {
+            exact = new BigDecimal(text);
+        } catch (NumberFormatException e) {
+            throw new BadRowException("the exponent of " + Lexer.show(text) + " is too large");
+        }
+    }
+
+    BigDecimal exact() {
+        return exact;
+    }
+
+    /** What Kafka's converter makes of it. */
+    Number converted() {
+        return converted;
+    }
+
+    @Override
+    public int intValue() {
+        return converted.intValue();
+    }
+
+    @Override
+    public long longValue() {
+        return converted.longValue();
+    }
+
+    @Override
+    public float floatValue() {
+        return Float.parseFloat(text);
+    }
+
+    @Override
+    public double doubleValue() {
+        return Double.parseDouble(text);
+    }
+
+    @Override
+    public String toString() {
+        return text;
+    }
+}

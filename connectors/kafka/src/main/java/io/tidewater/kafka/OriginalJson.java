@@ -1,0 +1,115 @@
+package io.tidewater.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.ColumnNames;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Undoes what Kafka's converter does to JSON without a schema. It rounds fractions, wraps long integers, and reorders members. */
+final class OriginalJson {
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    private final List<JsonNumber> numbers = new ArrayList<>();
+    private @Nullable Map<Number, SortedSet<JsonNumber>> byConverted;
+
+    private OriginalJson() {}
+
+    /** Gives the values as the record's bytes have them, if those are JSON. */
+    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values) {
+        if (!(Originals.of(record).<Object>map(original -> original.value()).orElse(null) instanceof byte[] bytes)) {
+            return values;
+        }
+        try (JsonParser parser = FACTORY.createParser(bytes)) {
+            var json = new OriginalJson();
+            return parser.nextToken() == null ? values : json.restoreMembers(values, json.read(parser));
+        } catch (IOException anotherFormat) {
+            return values;
+        }
+    }
+
+    /** Keeps only the structure and the numbers. */
+    private @Nullable Object read(JsonParser parser) throws IOException {
+        JsonToken token = parser.currentToken();
+        if (token == JsonToken.START_OBJECT) {
+            var members = new LinkedHashMap<String, @Nullable Object>();
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                if (members.containsKey(name)) {
+                    throw ColumnNames.repeated(name);
+                }
+                parser.nextToken();
+                members.put(name, read(parser));
+            }
+            return members;
+        } else if (token == JsonToken.START_ARRAY) {
+            var elements = new ArrayList<@Nullable Object>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                elements.add(read(parser));
+            }
+            return elements;
+        } else if (token.isNumeric()) {
+            var number = new JsonNumber(parser.getText(), parser.getNumberValue());
+            numbers.add(number);
+            return number;
+        }
+        return null;
+    }
+
+    private Map<?, ?> restoreMembers(Map<?, ?> values, @Nullable Object original) {
+        Map<?, ?> originals = original instanceof Map<?, ?> map ? map : Collections.emptyMap();
+        var members = new LinkedHashMap<@Nullable Object, @Nullable Object>(originals);
+        members.keySet().retainAll(values.keySet());
+        values.forEach((name, value) -> {
+            try {
+                members.put(name, restore(value, originals.get(name)));
+            } catch (BadRowException bad) {
+                throw bad.within(String.valueOf(name));
+            }
+        });
+        return members;
+    }
+
+    private @Nullable Object restore(@Nullable Object value, @Nullable Object original) {
+        if (value instanceof Map<?, ?> members) {
+            return restoreMembers(members, original);
+        } else if (value instanceof List<?> elements) {
+            List<?> originals = original instanceof List<?> list ? list : List.of();
+            var restored = new ArrayList<@Nullable Object>(elements.size());
+            for (int i = 0; i < elements.size(); i++) {
+                restored.add(restore(elements.get(i), i < originals.size() ? originals.get(i) : null));
+            }
+            return restored;
+        } else if (original instanceof JsonNumber number && number.converted().equals(value)) {
+            return number;
+        }
+        return value instanceof Number moved ? findMoved(moved) : value;
+    }
+
+    /** A transform has moved this number, or made it. */
+    private Number findMoved(Number value) {
+        if (byConverted == null) {
+            byConverted = numbers.stream()
+                    .collect(Collectors.groupingBy(
+                            JsonNumber::converted,
+                            Collectors.toCollection(() -> new TreeSet<>(Comparator.comparing(JsonNumber::exact)))));
+        }
+        SortedSet<JsonNumber> origins = byConverted.get(value);
+        if (origins != null && origins.size() > 1) {
+            throw new BadRowException("the converter reads both " + origins.first() + " and " + origins.last() + " as "
+                    + value + ", and a transform hides which this was. Send them as strings");
+        }
+        return origins == null ? value : origins.first();
+    }
+}
