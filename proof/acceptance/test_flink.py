@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,15 +10,18 @@ import pytest
 import tidewater
 
 from conftest import running
-from engines import EVERY_TYPE, FULL_ROW, NULL_ROW, ids_of, recipe, rows_of
+from engines import ENGINES_JAR, EVERY_TYPE, FULL_ROW, NULL_ROW, QUICK_JVM, ids_of, recipe, rows_of
 from flink_cluster import Flink, JobFailed
-from harness import SecuredCluster, wait_until
+from harness import CLEAN_ENV, JDK_17, PATIENCE_S, SecuredCluster, wait_until
 
 # The tests take every checkpoint but the last themselves.
 CHECKPOINTS: dict[str, object] = {
     "execution.checkpointing.interval": "1000 h",
     "execution.checkpointing.min-pause": "0 s",
 }
+
+# A counted input takes 0.1 s for a row until it is hurried, so it outlasts any wait.
+COUNT = 10_000
 
 
 @pytest.fixture(scope="module")
@@ -170,6 +174,134 @@ def test_a_savepoint_is_continued_once_unless_the_job_may_rewind(
     assert clicks.stored() == sorted([*range(400), *range(200, 400)])
 
 
+@pytest.mark.parametrize("rewinds", [False, True])
+def test_a_job_that_may_rewind_leaves_no_older_savepoint_restorable(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, rewinds: bool
+) -> None:
+    table = f"web.rewound_{rewinds:d}"
+    secured.create(table, "id long not null")
+    options = {"url": secured.env["TIDEWATER_URL"], "table": table}
+    clicks = Clicks(flink, client, table, tmp_path)
+
+    def run_from(saved: str | None, allow_rewind: str = "false") -> str:
+        job = clicks.start(1, saved, options=options | {"allow-rewind": allow_rewind})
+        clicks.send()
+        return flink.save(job, "stop")["location"]
+
+    first = run_from(None)
+    overtaken = run_from(first) if rewinds else first
+    latest = run_from(first, allow_rewind="true")
+
+    with pytest.raises(JobFailed, match="set the option allow-rewind"):
+        flink.wait_for(clicks.start(1, overtaken, options=options), "RUNNING")
+    run_from(latest)
+    assert set(clicks.stored()) == set(range(clicks.sent))
+
+
+def test_a_job_that_may_rewind_does_not_take_a_rivals_commit_for_its_own(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.rivals", "id long not null")
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.rivals"}
+    clicks = Clicks(flink, client, "web.rivals", tmp_path)
+    first = clicks.start(1, options=options)
+    saved = flink.save(first, "savepoints")["location"]
+    clicks.send()
+    clicks.forget_marks()
+    second = clicks.start(1, saved, options=options | {"allow-rewind": "true"})
+    clicks.wait_for_rereading(2)
+    flink.wait_for(second, "RUNNING")
+    clicks.store(first)
+    flink.cancel(first)
+
+    flink.save(second, "stop")
+
+    with pytest.raises(JobFailed):
+        flink.wait_for(second, "FINISHED")
+    clicks.check()
+
+
+def test_a_column_is_dropped_and_added_again_while_few_rows_await_a_checkpoint(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.readded", "id long, other int")
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.readded"}
+    clicks = Clicks(flink, client, "web.readded", tmp_path)
+    job = clicks.start(1, restarts=1, options=options, count=COUNT)
+    wait_until((clicks.marks / "1").exists, "the first row")
+    secured.run("table", "drop-column", "web.readded", "id", "--yes")
+    secured.run("table", "add-column", "web.readded", "id", "long")
+
+    (clicks.marks / "hurry").touch()
+    flink.wait_for(job, "FINISHED")
+
+    assert client.scan("web.readded").to_arrow()["id"].null_count == 0
+    assert clicks.stored() == list(range(COUNT))
+
+
+FORGETS_NAMES = pytest.mark.xfail(strict=True, raises=JobFailed, reason="after a failover, a job is a new writer")
+
+
+@pytest.mark.parametrize("fails_over", [False, pytest.param(True, marks=FORGETS_NAMES)])
+def test_a_running_job_carries_on_through_a_rename(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, fails_over: bool
+) -> None:
+    table = f"web.renamed_{fails_over:d}"
+    secured.create(table, "id long")
+    clicks = Clicks(flink, client, table, tmp_path)
+    job = clicks.start(
+        1, restarts=10 * fails_over, options={"url": secured.env["TIDEWATER_URL"], "table": table}, count=COUNT
+    )
+    wait_until((clicks.marks / "1").exists, "the first row")
+    client.rename_column(table, "id", "number")
+    flink.save(job, "checkpoints")
+    if fails_over:
+        flink.processes["worker"].kill()
+        flink.start_worker()
+
+    (clicks.marks / "hurry").touch()
+    flink.wait_for(job, "FINISHED")
+
+    assert sorted(client.scan(table).to_arrow()["number"].to_pylist()) == list(range(COUNT))
+
+
+def run_on_old_flink(
+    release: str, secured: SecuredCluster, folder: Path, runs: int = 1
+) -> subprocess.CompletedProcess[str]:
+    """See Bounded.java."""
+    secured.create(f"web.bounded_{runs}", "id long not null")
+    own = Path(__file__).with_name("old-flink")
+    jars = f"{(own / f'target/class-path-{release}').read_text()}:{ENGINES_JAR}:{folder}"
+    subprocess.run([JDK_17 / "bin/javac", "-proc:none", "-cp", jars, "-d", folder, own / "Bounded.java"], check=True)
+    java = [str(JDK_17 / "bin/java"), "-Xmx768m", *QUICK_JVM, f"-Djava.io.tmpdir={folder}", "-cp", jars]
+    env = CLEAN_ENV | secured.access | {"TIDEWATER_URL": secured.env["TIDEWATER_URL"]}
+    command = [*java, "Bounded", f"web.bounded_{runs}", str(COUNT), folder.as_uri(), str(runs)]
+    return subprocess.run(command, env=env, capture_output=True, text=True, timeout=2 * PATIENCE_S, check=False)
+
+
+def test_a_job_without_checkpoints_stores_the_rows_that_follow_its_savepoints(
+    client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    done = run_on_old_flink("1.20.2", secured, tmp_path)
+
+    assert done.returncode == 0, done.stderr
+    assert ids_of(client, "web.bounded_1") == list(range(COUNT))
+
+
+def test_a_graph_that_is_run_twice_is_two_jobs(
+    client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    """Flink 2 gives a graph only one id, and so one run."""
+    done = run_on_old_flink("1.20.2", secured, tmp_path, runs=2)
+
+    assert done.returncode == 0, done.stderr
+    assert ids_of(client, "web.bounded_2") == sorted(2 * list(range(COUNT)))
+
+
+def test_a_release_that_could_commit_nothing_is_refused(secured: SecuredCluster, tmp_path: Path) -> None:
+    assert "needs Flink 1.20.1 or later" in run_on_old_flink("1.20.0", secured, tmp_path).stderr
+
+
 def test_a_savepoint_whose_commit_a_failover_has_replaced(
     flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:
@@ -241,6 +373,12 @@ def test_a_job_whose_rows_would_never_be_committed_is_refused(
         flink.submit(no_last_checkpoint, sql=aimed(recipe("sql"), secured))
 
 
+def test_checkpoints_that_could_repeat_rows_are_refused(flink: Flink, secured: SecuredCluster) -> None:
+    settings = CHECKPOINTS | {"execution.checkpointing.mode": "AT_LEAST_ONCE"}
+    with pytest.raises(JobFailed, match="set execution.checkpointing.mode to EXACTLY_ONCE"):
+        flink.submit(settings, sql=aimed(recipe("sql"), secured))
+
+
 def insert(flink: Flink, secured: SecuredCluster, table: str, columns: str, rows: str, **more: str) -> None:
     options = {"connector": "tidewater", "url": secured.env["TIDEWATER_URL"], "table": table, **more}
     spelt = ", ".join(f"'{name}' = '{value}'" for name, value in options.items())
@@ -271,6 +409,7 @@ def test_every_type_by_name(flink: Flink, client: tidewater.Client, secured: Sec
         ("id BIGINT, other INT", "(1, 2)", {}, 'column "other": the table has no such column'),
         ("id BIGINT, url TIME", "(1, TIME '10:00:00')", {}, 'column "url": no column holds the type TIME'),
         ("id BIGINT", "(1), (CAST(NULL AS INT))", {}, 'column "id": a value is required'),
+        ("id BIGINT, seen TIMESTAMP(9)", "(1, TIMESTAMP '2027-01-05 10:00:00.123456789')", {}, 'column "seen": .*nano'),
         ("id BIGINT", "(1)", {"tokn": "x"}, 'there is no option "tokn"'),
         ("id BIGINT", "(1)", {"token": "wrong-0123456789abcdef"}, "TidewaterException: .*token"),
     ],
@@ -284,7 +423,7 @@ def test_what_does_not_fit_stores_nothing(
     options: dict[str, str],
     words: str,
 ) -> None:
-    secured.create("web.strict", "id long not null, url string")
+    secured.create("web.strict", "id long not null, url string, seen timestamp")
 
     with pytest.raises(JobFailed, match=words):
         insert(flink, secured, "web.strict", columns, f"INSERT INTO t VALUES {rows}", **options)

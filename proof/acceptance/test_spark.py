@@ -47,6 +47,8 @@ def machines(secured: SecuredCluster, tmp_path_factory: pytest.TempPathFactory) 
         "spark.speculation.multiplier": "1",
         "spark.speculation.efficiency.enabled": "false",
     }
+    # The driver that runs the manual's recipe has the default serializer.
+    settings["spark.serializer"] = "org.apache.spark.serializer.KryoSerializer"
     for spark in running(Spark(tmp_path_factory.mktemp("spark"), settings | speculation)):
         spark.add_executor("127.0.0.1")
         spark.add_executor("localhost")
@@ -225,6 +227,126 @@ def test_a_copied_checkpoint_folder_and_a_table_that_was_made_again(
         run("first", 3, **{"accept-epoch": 1})
     run("first", 4, **{"accept-epoch": 2})
     assert ids_of(client, f"web.{table}") == [2, 3, 4]
+
+
+def test_a_query_whose_folder_was_deleted_stores_nothing_again_unasked(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.anew", "id long")
+    (tmp_path / "source").mkdir()
+    (tmp_path / "source/0.json").write_text('{"id": 0}')
+
+    def run(folder: str) -> None:
+        writer = spark.readStream.schema("id long").json(str(tmp_path / "source")).writeStream.format("tidewater")
+        writer.trigger(availableNow=True).start("web.anew", checkpointLocation=folder).awaitTermination()
+
+    run(f"{tmp_path}/folder")
+    [earlier] = client.list_transactions("web.anew")
+    shutil.rmtree(tmp_path / "folder")
+    for spelling in (f"{tmp_path}/folder", f"file://{tmp_path}/folder/"):
+        with pytest.raises(Exception, match=f"an earlier query in this checkpoint folder.* {earlier.name}"):
+            run(spelling)
+    assert ids_of(client, "web.anew") == [0]
+
+    client.delete_transaction("web.anew", earlier.name)
+    run(f"{tmp_path}/folder")
+    assert ids_of(client, "web.anew") == [0, 0]
+
+
+def test_once_in_foreach_batch_takes_one_name_for_many_epochs(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.each", "id long")
+    (tmp_path / "source").mkdir()
+    for file in range(4):
+        (tmp_path / f"source/{file}.json").write_text('{"id": 0}')
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        write(frame.selectExpr(f"{epoch} id"), once=f"v1-{epoch}").save("web.each")
+
+    def store_twice_or_never(frame: DataFrame, epoch: int) -> None:
+        for _ in range(0 if epoch == 2 else 2):
+            store(frame, epoch)
+
+    files = spark.readStream.schema("id long").option("maxFilesPerTrigger", 1).json(str(tmp_path / "source"))
+    writer = files.writeStream.foreachBatch(store_twice_or_never).trigger(availableNow=True)
+    writer.start(checkpointLocation=str(tmp_path / "folder")).awaitTermination()
+    assert ids_of(client, "web.each") == [0, 1, 3]
+    assert len(client.list_transactions("web.each")) == 1
+
+    for epoch in range(4):
+        store(spark.range(1), epoch)
+    assert ids_of(client, "web.each") == [0, 1, 2, 3]
+
+
+def write_while_names_move(spark: SparkSession, client: tidewater.Client, table: str, marks: Path, **more: str) -> None:
+    """Writes the prices 0 and 1, in two tasks. Between them, another column takes the name price."""
+
+    def rows(batches: Any) -> Any:
+        task = TaskContext.get()
+        assert task
+        while task.partitionId() == 1 and not (marks / "moved").exists():
+            time.sleep(0.1)
+        yield from batches
+        (marks / "begun").touch()
+
+    frame = spark.range(0, 2, 1, 2).selectExpr("id", "id price").mapInArrow(rows, "id long, price long")
+    with ThreadPoolExecutor() as pool:
+        done = pool.submit(write(frame, **more).save, table)
+        try:
+            wait_until(lambda: done.done() or (marks / "begun").exists(), "the first task")
+            client.rename_column(table, "price", "old_price")
+            client.rename_column(table, "cost", "price")
+        finally:
+            (marks / "moved").touch()
+        done.result()
+
+
+def test_a_write_keeps_the_names_that_it_began_with(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.moved", "id long, price long, cost long")
+
+    write_while_names_move(spark, client, "web.moved", tmp_path)
+
+    assert rows_of(client, "web.moved") == [{"id": n, "old_price": n, "price": None} for n in range(2)]
+
+
+def test_a_filter_whose_name_has_moved_replaces_nothing(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.kept", "id long, price long, cost long")
+    write(spark.sql("select 9 id, 9 price, 100 cost")).save("web.kept")
+
+    with pytest.raises(Exception, match='the name "price" has passed to another column'):
+        write_while_names_move(spark, client, "web.kept", tmp_path, mode="overwrite", replace="id < 2 or price = 100")
+
+    assert ids_of(client, "web.kept") == [9]
+
+
+def test_a_running_query_carries_on_through_a_rename(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.renamed", "id long, page string")
+    (tmp_path / "source").mkdir()
+    files = spark.readStream.schema("id long, page string").json(str(tmp_path / "source"))
+    query = files.writeStream.format("tidewater").start("web.renamed", checkpointLocation=str(tmp_path / "folder"))
+
+    def store(number: int) -> None:
+        (tmp_path / "next").write_text(json.dumps({"id": number, "page": "/"}))
+        (tmp_path / "next").rename(tmp_path / f"source/{number}.json")
+        query.processAllAvailable()
+
+    try:
+        store(0)
+        wait_until(lambda: ids_of(client, "web.renamed"), "the first epoch")
+        client.rename_column("web.renamed", "page", "url")
+        store(1)
+        wait_until(lambda: len(ids_of(client, "web.renamed")) == 2, "the second epoch")
+    finally:
+        query.stop()
+
+    assert rows_of(client, "web.renamed") == [{"id": 0, "url": "/"}, {"id": 1, "url": "/"}]
 
 
 def test_a_continuous_trigger_is_refused(spark: SparkSession, secured: SecuredCluster, tmp_path: Path) -> None:

@@ -14,6 +14,7 @@ import org.apache.flink.connector.file.src.reader.TextLineInputFormat;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
 import org.apache.flink.table.api.EnvironmentSettings;
@@ -79,8 +80,8 @@ public final class Jobs {
                         new TextLineInputFormat(), new org.apache.flink.core.fs.Path(job.get("folder").asText()))
                 .monitorContinuously(Duration.ofMillis(100))
                 .build();
-        var lines = job.has("legacy")
-                ? flink.addSource(new Ticks())
+        var lines = job.has("legacy") ? flink.addSource(new Ticks())
+                : job.has("count") ? counted(flink, job.get("count").asLong(), marks)
                 : flink.fromSource(files, WatermarkStrategy.noWatermarks(), "files");
         DataStream<Click> clicks = lines.uid("files")
                 .map(line -> {
@@ -98,5 +99,13 @@ public final class Jobs {
             // RECIPE
         }
         return flink.executeAsync().getJobID().toString();
+    }
+
+    /** A bounded input that leaves a mark once its first line has passed, and is slow until there is a mark "hurry". */
+    private static SingleOutputStreamOperator<String> counted(StreamExecutionEnvironment flink, long count, String marks) {
+        return flink.fromSequence(0, count - 1).map(id -> {
+            Thread.sleep(Files.exists(Path.of(marks, "hurry")) ? 0 : 100);
+            return id + (id == 1 ? " /last" : " /");
+        });
     }
 }

@@ -1,7 +1,5 @@
 package io.tidewater.engine;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
@@ -24,6 +22,10 @@ public final class Holder {
     public Holder(Tidewater client, String table, String name) {
         this.client = client;
         this.writer = client.await(client.async().transactions().open(TableName.parse(table), name));
+    }
+
+    public TableDefinition table() {
+        return writer.table();
     }
 
     public @Nullable String cursor() {
@@ -51,14 +53,12 @@ public final class Holder {
         TableDefinition table = writer.table();
         var parts = new ArrayList<Part>();
         for (TaskOutput output : outputs) {
-            if (!output.tableId().equals(table.id())) {
-                throw new TidewaterException(
-                        ErrorCode.NO_SUCH_TABLE, "these rows were written for an earlier table called " + table.name());
-            } else if (output instanceof TaskOutput.Carried carried) {
+            Target.requireId(output.tableId(), table);
+            if (output instanceof TaskOutput.Carried carried) {
                 Schema own = table.schemas().get(carried.schemaId());
                 Schema latest = carried.doubles() ? table.schema().withDoubles() : table.schema();
                 byte[] rows = carried.rows();
-                // Like staged rows, they predate any change of columns. A node would refuse them for good after some.
+                // Like staged rows, they were checked when their task ended. Refusing them now would be for good.
                 if (carried.schemaId() != table.schemaId()) {
                     rows = BatchCodec.encode(BatchCodec.decode(carried.doubles() ? own.withDoubles() : own, rows)
                             .project(latest));

@@ -2,6 +2,7 @@ package io.tidewater.engine;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
 import java.io.Serializable;
@@ -41,6 +42,15 @@ public record Target(
 
     public static TidewaterException refusal(String why) {
         return new TidewaterException(ErrorCode.BAD_REQUEST, why);
+    }
+
+    /** Gives the table, unless it has only the name of the one with this id. */
+    public static TableDefinition requireId(String id, TableDefinition table) {
+        if (!table.id().equals(id)) {
+            throw new TidewaterException(
+                    ErrorCode.NO_SUCH_TABLE, "these rows were written for an earlier table called " + table.name());
+        }
+        return table;
     }
 
     public Tidewater connect() {

@@ -2,6 +2,7 @@ package io.tidewater.engine;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.stream.EncodedBatch;
@@ -28,11 +29,16 @@ public final class TaskWriter<R> implements AutoCloseable {
     private boolean staging;
 
     /** Fails if the rows' columns do not fit the table, once it has gained those that it may. */
-    public TaskWriter(Tidewater client, String table, Rows.Factory<R> factory) {
+    public TaskWriter(Tidewater client, TableDefinition table, Rows.Factory<R> factory) {
         this.client = client;
-        PartWriter writer = client.async().transactions().stage(client.describeTable(table));
+        PartWriter writer = client.async().transactions().stage(table);
         this.part = writer;
         this.rows = factory.open(writer.schema(), columns -> client.await(writer.bringColumns(columns)));
+    }
+
+    /** With the columns that it has gained for these rows. */
+    public TableDefinition table() {
+        return part.table();
     }
 
     public void write(R row) {
@@ -49,8 +55,12 @@ public final class TaskWriter<R> implements AutoCloseable {
             return new TaskOutput.Staged(
                     part.table().id(), client.await(part.finish()).toString());
         }
+        // No node sees these rows before their commit, when it is too late to make them again for other columns.
+        TableDefinition now = Target.requireId(
+                part.table().id(), client.describeTable(part.table().name().toString()));
         try {
-            var batch = EncodedBatch.of(part.table(), rows.builder().build(), StreamOptions.RejectedRows.FAIL);
+            var batch = EncodedBatch.of(
+                    now, rows.builder().build().movedTo(now.history()), StreamOptions.RejectedRows.FAIL);
             return new TaskOutput.Carried(
                     part.table().id(), batch.schemaId(), batch.format() == RowFormat.NATIVE_DOUBLES, batch.bytes());
         } catch (BadRowException bad) {

@@ -1,5 +1,6 @@
 package io.tidewater.flink;
 
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Type;
 import io.tidewater.engine.Input;
 import io.tidewater.engine.Input.Copier;
@@ -83,9 +84,9 @@ final class FlinkRows implements Input.Holders<Object> {
                         value -> ((DecimalData) value).toBigDecimal());
             case DATE -> converted(Type.DATE, own, value -> LocalDate.ofEpochDay((Integer) value));
             case TIMESTAMP_WITHOUT_TIME_ZONE ->
-                converted(Type.TIMESTAMP, own, value -> ((TimestampData) value).toLocalDateTime());
+                converted(Type.TIMESTAMP, own, value -> inMicros(value).toLocalDateTime());
             case TIMESTAMP_WITH_LOCAL_TIME_ZONE ->
-                converted(Type.TIMESTAMPTZ, own, value -> ((TimestampData) value).toInstant());
+                converted(Type.TIMESTAMPTZ, own, value -> inMicros(value).toInstant());
             case CHAR, VARCHAR ->
                 exact(
                         Type.STRING,
@@ -94,6 +95,15 @@ final class FlinkRows implements Input.Holders<Object> {
             case BINARY, VARBINARY -> converted(Type.BINARY, own, value -> value);
             default -> throw Input.unsupported(type.asSummaryString());
         };
+    }
+
+    /** The value rules would cut a Java time's nanoseconds, but a column that declares them means them. */
+    private static TimestampData inMicros(Object value) {
+        var time = (TimestampData) value;
+        if (time.getNanoOfMillisecond() % 1_000 != 0) {
+            throw new BadRowException(time + " has nanoseconds, which no column holds, so cast it to a precision of 6");
+        }
+        return time;
     }
 
     private static Input<Object> exact(Type type, Getter<Object, Object> value, Copier<Object> copier) {

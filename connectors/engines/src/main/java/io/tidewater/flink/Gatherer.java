@@ -23,21 +23,23 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
     private static final long serialVersionUID = 1;
 
     private final Target target;
-    private final String job;
+    private final String graph;
     private final boolean allowRewind;
+    private final boolean checkpoints;
     private final List<TaskOutput> outputs = new ArrayList<>();
-    private String name;
+    private String job = "";
+    private String name = "";
     private long lastNumber;
     private long lastCheckpoint;
 
     @SuppressWarnings("NullAway.Init") // initializeState
     private transient ListState<Tuple3<String, String, Long>> lastCommit;
 
-    Gatherer(Target target, String job, boolean allowRewind) {
+    Gatherer(Target target, String graph, boolean allowRewind, boolean checkpoints) {
         this.target = target;
-        this.job = job;
+        this.graph = graph;
         this.allowRewind = allowRewind;
-        this.name = "flink/" + job;
+        this.checkpoints = checkpoints;
     }
 
     @Override
@@ -47,26 +49,44 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
         lastCommit = context.getOperatorStateStore()
                 .getListState(new ListStateDescriptor<>(
                         "table-name-number", Types.TUPLE(Types.STRING, Types.STRING, Types.LONG)));
+        job = graph + "-" + getRuntimeContext().getJobInfo().getJobId();
+        name = "flink/" + job;
+        boolean restored = false;
         for (Tuple3<String, String, Long> saved : lastCommit.get()) {
-            // A job that may rewind leaves an earlier job's name, whose next numbers may be taken.
-            if (saved.f0.equals(target.table()) && (!allowRewind || saved.f1.equals(name))) {
+            if (saved.f0.equals(target.table())) {
                 name = saved.f1;
                 lastNumber = saved.f2;
-                refuseRewind();
+                restored = true;
             }
+        }
+        Commit.Cursor stored = fetchCursor();
+        // A job that starts over after its last commit makes the same cursor again, and the committer skips it.
+        if (stored.number() > lastNumber && (restored || stored.checkpoint() != 0)) {
+            rewindFrom(stored);
         }
     }
 
-    /** Now, before the job has taken a checkpoint with rows that could never be stored. */
-    private void refuseRewind() {
+    /** Opening the name would fence the committer. */
+    private Commit.Cursor fetchCursor() {
         try (Tidewater client = target.connect()) {
-            if (client.listTransactions(target.table()).stream()
-                    .anyMatch(stored -> stored.name().equals(name)
-                            && Commit.Cursor.parse(stored.cursor()).number() > lastNumber)) {
-                throw Target.refusal(target + " has rows from later checkpoints than this one, which would be stored"
-                        + " twice. Restore the latest, or set the option " + TidewaterSink.ALLOW_REWIND + " to true");
-            }
+            return Commit.Cursor.parse(client.listTransactions(target.table()).stream()
+                    .filter(stored -> stored.name().equals(name))
+                    .findAny()
+                    .map(stored -> stored.cursor())
+                    .orElse(null));
         }
+    }
+
+    /**
+     * Refuses now, before the job has taken a checkpoint with rows that could never be stored. One that may rewind keeps the name
+     * and counts on from the table's number, so that its commits overtake every earlier savepoint.
+     */
+    private void rewindFrom(Commit.Cursor stored) {
+        if (!allowRewind || stored.job().equals(job)) {
+            throw Target.refusal(target + " has rows from later checkpoints than this one, which would be stored"
+                    + " twice. Restore the latest, or set the option " + TidewaterSink.ALLOW_REWIND + " to true");
+        }
+        lastNumber = stored.number();
     }
 
     @Override
@@ -94,8 +114,11 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
             var cursor = new Commit.Cursor(++lastNumber, job, atEnd ? 0 : checkpoint);
             var commit = new Commit(target.table(), name, cursor, List.copyOf(outputs));
             outputs.clear();
-            output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpoint, 1, 1, 0)));
-            output.collect(new StreamRecord<>(new CommittableWithLineage<>(commit, checkpoint, 0)));
+            // Without checkpoints, all commits are due together. But Flink 1.20.2 and 2.1.0 then leave out those whose
+            // label is above 1, as after a savepoint (FLINK-38370).
+            long label = checkpoints ? checkpoint : Long.MIN_VALUE + lastNumber;
+            output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, label, 1, 1, 0)));
+            output.collect(new StreamRecord<>(new CommittableWithLineage<>(commit, label, 0)));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.flink;
 
 import io.tidewater.client.Tidewater;
+import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.Rows;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
@@ -10,12 +11,13 @@ import java.util.List;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.jspecify.annotations.Nullable;
 
-/** One parallel writer. It keeps no state from one checkpoint to the next, so there may be any number of them after a restart. */
+/** One parallel writer. It keeps nothing in checkpoints, so there may be any number of them after a restart. */
 final class Subtask<T> implements CommittingSinkWriter<T, TaskOutput> {
     private final Tidewater client;
     private final String table;
     private final Rows.Factory<? super T> rows;
     private final int subtasks;
+    private final OpenNames names = new OpenNames();
     private @Nullable TaskWriter<? super T> writer;
 
     Subtask(Target target, Rows.Factory<? super T> rows, int subtasks) {
@@ -25,11 +27,11 @@ final class Subtask<T> implements CommittingSinkWriter<T, TaskOutput> {
         this.subtasks = subtasks;
     }
 
-    /** Each checkpoint's rows are written in the schema that the table has at the first of them. */
+    /** It looks at the table again at each checkpoint's first row. */
     @Override
     public void write(T row, Context context) {
         if (writer == null) {
-            writer = new TaskWriter<>(client, table, rows);
+            writer = new TaskWriter<>(client, names.view(client.describeTable(table)), rows);
         }
         writer.write(row);
     }

@@ -5,10 +5,15 @@ import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.function.Predicate;
 import org.apache.flink.api.connector.sink2.Committer;
 
-/** Stores the commits of completed checkpoints. After a restart Flink gives it some again, and the table's cursor tells which. */
-record TableCommitter(Tidewater client, boolean allowRewind) implements Committer<Commit> {
+/**
+ * Stores the commits of completed checkpoints. After a restart Flink gives it some again, and the table's cursor tells which.
+ *
+ * @param mayLeaveOut whether a commit may give way to another that has taken its number
+ */
+record TableCommitter(Tidewater client, Predicate<Commit.Cursor> mayLeaveOut) implements Committer<Commit> {
     @Override
     public void commit(Collection<CommitRequest<Commit>> requests) {
         requests.stream()
@@ -26,7 +31,7 @@ record TableCommitter(Tidewater client, boolean allowRewind) implements Committe
         } else if (stored.number() < own.number()) {
             throw Target.refusal(commit.table() + " lacks the rows of earlier checkpoints, as after a restore. To go on"
                     + " without them, restart the job without this sink's state");
-        } else if (!allowRewind && !includes(stored, own)) {
+        } else if (!mayLeaveOut.test(own) && !includes(stored, own)) {
             throw Target.refusal(
                     commit.table() + " has other rows in the place of this checkpoint's, from another job or"
                             + " from after a failover, so rows could be stored twice or left out. Restore the latest checkpoint,"

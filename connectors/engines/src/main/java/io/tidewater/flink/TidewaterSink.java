@@ -5,6 +5,7 @@ import io.tidewater.client.stream.NamedRows;
 import io.tidewater.engine.Rows;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,11 +21,14 @@ import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
+import org.apache.flink.streaming.api.connector.sink2.CommittableWithLineage;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.CheckpointConfig;
 import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
@@ -49,6 +53,9 @@ public final class TidewaterSink<T>
     private final boolean allowRewind;
     private final SerializableSupplier<Rows.Factory<? super T>> rows;
     private final boolean hasUid;
+
+    /** The names of the graphs that it is part of. Flink copies the sink to its tasks only once a graph is built. */
+    private final List<String> graphs = new ArrayList<>();
 
     TidewaterSink(Map<String, String> options, SerializableSupplier<Rows.Factory<? super T>> rows, boolean hasUid) {
         String rewind = options.getOrDefault(ALLOW_REWIND, "false");
@@ -87,21 +94,43 @@ public final class TidewaterSink<T>
     }
 
     /**
-     * The job is named here, so that its name lasts through failovers that have no checkpoint to restore. Flink's own id for
-     * it would not do, since separate submissions can share one.
+     * The graph is named here, so that the name lasts through failovers that have no checkpoint to restore. Flink's id for
+     * the job would not do alone, since separate submissions can share one.
      */
     @Override
     public DataStream<CommittableMessage<Commit>> addPreCommitTopology(
             DataStream<CommittableMessage<TaskOutput>> outputs) {
+        refuseOldFlink();
         refuseIfNeverCommitted(outputs);
+        CheckpointConfig checkpoints = outputs.getExecutionEnvironment().getCheckpointConfig();
+        refuseIfRepeated(checkpoints);
+        String graph = UUID.randomUUID().toString();
+        graphs.add(graph);
         var commits = outputs.global()
                 .transform(
                         "Gather",
                         CommittableMessageTypeInfo.of(() -> Codec.COMMIT),
-                        new Gatherer(target, UUID.randomUUID().toString(), allowRewind))
+                        new Gatherer(target, graph, allowRewind, checkpoints.isCheckpointingEnabled()))
                 .forceNonParallel();
         // Flink puts the sink's own uid before it, and refuses a sink that has none.
         return (hasUid ? commits.uid("gather") : commits).global();
+    }
+
+    /** In 1.20.0, this constructor takes a Long. */
+    private static void refuseOldFlink() {
+        try {
+            var unused = CommittableWithLineage.class.getConstructor(Object.class, long.class, int.class);
+        } catch (NoSuchMethodException missing) {
+            throw Target.refusal("the Tidewater sink needs Flink 1.20.1 or later");
+        }
+    }
+
+    private static void refuseIfRepeated(CheckpointConfig checkpoints) {
+        if (checkpoints.isCheckpointingEnabled()
+                && checkpoints.getCheckpointingConsistencyMode() != CheckpointingMode.EXACTLY_ONCE) {
+            throw Target.refusal("set " + CheckpointingOptions.CHECKPOINTING_CONSISTENCY_MODE.key()
+                    + " to EXACTLY_ONCE, or a failover could store rows twice");
+        }
     }
 
     /** Flink would run such a job, and even call it finished, without ever asking for a commit. */
@@ -137,7 +166,8 @@ public final class TidewaterSink<T>
 
     @Override
     public Committer<Commit> createCommitter(CommitterInitContext context) {
-        return new TableCommitter(target.connect(), allowRewind);
+        return new TableCommitter(
+                target.connect(), cursor -> allowRewind && graphs.stream().noneMatch(cursor.job()::startsWith));
     }
 
     @Override

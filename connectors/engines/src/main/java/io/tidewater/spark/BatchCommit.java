@@ -5,11 +5,11 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
 import java.util.UUID;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
-import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,18 +17,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits the output of one attempt of each task. Spark sees the rows through the catalog as soon as the write returns.
  *
- * @param once a transaction's name, under which at most one write is ever stored
+ * @param once a text, with which at most one write is ever stored
  */
 record BatchCommit(
         Target target,
-        StructType schema,
+        Columns columns,
         @Nullable String once,
         @Nullable String replace) implements BatchWrite {
     private static final Logger LOG = LoggerFactory.getLogger(BatchCommit.class);
 
     @Override
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-        return new Tasks(target, schema, info.numPartitions());
+        return new Tasks(target, columns, info.numPartitions());
     }
 
     /** Any number of attempts may stage rows, so Spark need not choose one beforehand. */
@@ -39,21 +39,34 @@ record BatchCommit(
 
     @Override
     public void commit(WriterCommitMessage[] messages) {
-        String name = "spark/" + (once == null ? UUID.randomUUID() : "once/" + once);
+        Once note = once == null
+                ? new Once("spark/" + UUID.randomUUID(), null)
+                : Once.of(once, SparkSession.active().sparkContext().getLocalProperty("streaming.sql.batchId"));
         try (Tidewater client = target.connect()) {
-            var holder = new Holder(client, target.table(), name);
+            if (once != null && Once.isNotedAnywhere(once, client, target.table())) {
+                warnOfRepeat();
+                return;
+            }
+            var holder = new Holder(client, target.table(), note.name());
             try {
-                if (holder.cursor() != null) {
-                    LOG.warn("{} already has the write \"{}\", so this one is not stored", target, once);
+                if (note.isIn(holder.cursor())) {
+                    warnOfRepeat();
                 } else {
-                    holder.publish(Tasks.outputs(messages), "done", replace);
+                    holder.publish(
+                            Tasks.outputs(messages),
+                            note.addedTo(holder.cursor()),
+                            columns.checked(replace, holder.table()));
                 }
             } finally {
                 if (once == null) {
-                    forget(client, name);
+                    forget(client, note.name());
                 }
             }
         }
+    }
+
+    private void warnOfRepeat() {
+        LOG.warn("{} already has the write \"{}\", so this one is not stored", target, once);
     }
 
     /** Failing here would have the caller write stored rows again. */

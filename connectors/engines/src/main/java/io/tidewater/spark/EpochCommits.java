@@ -6,28 +6,31 @@ import io.tidewater.engine.Target;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
-import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits each epoch of a query, with its number and a digest of its input as the cursor.
+ * Commits each epoch of a query, with its number and digests of its input and its folder's path as the cursor.
  *
  * @param name holds the query's id, which lasts as long as its checkpoint folder, and so as long as its epochs' numbers
  */
-record EpochCommits(Target target, StructType schema, String name, Map<String, String> options)
+record EpochCommits(Target target, Columns columns, String name, Map<String, String> options)
         implements StreamingWrite {
     static final String ACCEPT_EPOCH = "accept-epoch";
     static final String FOLDER = "checkpointlocation";
     static final String QUERY_NAME = "queryname";
+
+    private record Origin(String input, String folder) {}
 
     @Override
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
@@ -35,7 +38,7 @@ record EpochCommits(Target target, StructType schema, String name, Map<String, S
             throw Target.refusal(
                     "use another trigger, since a continuous one cannot replay an epoch with the same rows");
         }
-        return new Tasks(target, schema, info.numPartitions());
+        return new Tasks(target, columns, info.numPartitions());
     }
 
     @Override
@@ -46,22 +49,38 @@ record EpochCommits(Target target, StructType schema, String name, Map<String, S
     /** Spark replays only its last epoch with the same input. An epoch from further back would cover other rows than it did. */
     @Override
     public void commit(long epoch, WriterCommitMessage[] messages) {
-        String input = inputOf(epoch);
+        Origin origin = originOf(epoch);
+        String replace = options.get(SparkWrite.REPLACE);
+        boolean accepted = Long.toString(epoch).equals(options.get(ACCEPT_EPOCH));
         try (Tidewater client = target.connect()) {
             var holder = new Holder(client, target.table(), name);
-            String[] cursor = Objects.requireNonNullElse(holder.cursor(), "-1").split(" ", 2);
+            String[] cursor = Objects.requireNonNullElse(holder.cursor(), "-1").split(" ", 3);
             long stored = Long.parseLong(cursor[0]);
-            if (stored == epoch && (cursor.length == 1 || input == null || cursor[1].equals(input))) {
+            if (stored == epoch && (cursor.length == 1 || origin == null || cursor[1].equals(origin.input()))) {
                 return;
             }
-            if (stored != epoch - 1 && !Long.toString(epoch).equals(options.get(ACCEPT_EPOCH))) {
+            if (stored != epoch - 1 && !accepted) {
                 throw Target.refusal("the query is at epoch " + epoch + ", but " + target + mismatch(stored, epoch)
                         + ". To accept that, set the option " + ACCEPT_EPOCH + " to " + epoch);
             }
+            if (stored < 0 && origin != null && replace == null && !accepted) {
+                refuseUsedFolder(client, origin);
+            }
             holder.commit(
                     Tasks.outputs(messages),
-                    epoch + (input == null ? "" : " " + input),
-                    options.get(SparkWrite.REPLACE));
+                    epoch + (origin == null ? "" : " " + origin.input() + " " + origin.folder()),
+                    columns.checked(replace, holder.table()));
+        }
+    }
+
+    /** A query whose folder was deleted has a new id, and starts its input over. */
+    private void refuseUsedFolder(Tidewater client, Origin origin) {
+        for (var earlier : client.listTransactions(target.table())) {
+            if (String.valueOf(earlier.cursor()).endsWith(" " + origin.folder())) {
+                throw Target.refusal(
+                        target + " has the rows of an earlier query in this checkpoint folder, so going on could"
+                                + " store them twice. To accept that, delete the transaction " + earlier.name());
+            }
         }
     }
 
@@ -80,18 +99,23 @@ record EpochCommits(Target target, StructType schema, String name, Map<String, S
      *
      * @return null if Spark has drawn the folder's name, and so will not use it again
      */
-    private @Nullable String inputOf(long epoch) {
+    private @Nullable Origin originOf(long epoch) {
         SparkSession spark = SparkSession.active();
         String folder = options.get(FOLDER);
         String shared = spark.conf().get("spark.sql.streaming.checkpointLocation", null);
         if (folder == null && (shared == null || !options.containsKey(QUERY_NAME))) {
             return null;
         }
-        var file = new Path(
-                folder == null ? new Path(shared, options.get(QUERY_NAME)) : new Path(folder), "offsets/" + epoch);
-        try (InputStream in =
-                file.getFileSystem(spark.sessionState().newHadoopConf()).open(file)) {
-            return UUID.nameUUIDFromBytes(in.readAllBytes()).toString();
+        Path path = folder == null ? new Path(shared, options.get(QUERY_NAME)) : new Path(folder);
+        try {
+            FileSystem files = path.getFileSystem(spark.sessionState().newHadoopConf());
+            try (InputStream in = files.open(new Path(path, "offsets/" + epoch))) {
+                return new Origin(
+                        UUID.nameUUIDFromBytes(in.readAllBytes()).toString(),
+                        UUID.nameUUIDFromBytes(
+                                        files.makeQualified(path).toString().getBytes(StandardCharsets.UTF_8))
+                                .toString());
+            }
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -1,7 +1,9 @@
 package io.tidewater.spark;
 
 import io.tidewater.api.filter.Filter;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.Tidewater;
+import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskWriter;
 import java.util.Map;
@@ -13,14 +15,15 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 
 /** One write, or one epoch of a query, while the driver plans it. What cannot succeed is refused here, before any task runs. */
-record SparkWrite(Target target, LogicalWriteInfo info, Map<String, String> options, boolean overwrites)
+record SparkWrite(
+        Target target, OpenNames names, LogicalWriteInfo info, Map<String, String> options, boolean overwrites)
         implements SupportsTruncate, Write {
     static final String ONCE = "once";
     static final String REPLACE = "replace";
 
     @Override
     public WriteBuilder truncate() {
-        return new SparkWrite(target, info, options, true);
+        return new SparkWrite(target, names, info, options, true);
     }
 
     /** Spark does not say whether the user means the whole table or only the frame's partitions, so the user must. */
@@ -33,14 +36,20 @@ record SparkWrite(Target target, LogicalWriteInfo info, Map<String, String> opti
                             ? "to overwrite, set the option replace to a filter for the rows that go"
                             : "the option replace needs the mode overwrite, or the output mode complete");
         }
-        try (Tidewater client = target.connect()) {
-            new TaskWriter<>(client, target.table(), SparkRows.of(info.schema())).close();
-            if (replace != null) {
-                var unused = Filter.parse(
-                        replace, client.describeTable(target.table()).schema());
-            }
-        }
         return this;
+    }
+
+    private Columns matchColumns() {
+        try (Tidewater client = target.connect();
+                var writer = new TaskWriter<>(
+                        client, names.view(client.describeTable(target.table())), SparkRows.of(info.schema()))) {
+            TableDefinition table = writer.table();
+            String replace = options.get(REPLACE);
+            if (replace != null) {
+                var unused = Filter.parse(replace, table.schema());
+            }
+            return new Columns(info.schema(), table.id(), table.schemaId());
+        }
     }
 
     @Override
@@ -50,7 +59,7 @@ record SparkWrite(Target target, LogicalWriteInfo info, Map<String, String> opti
         if (once != null && once.isBlank()) {
             throw Target.refusal("the option once is empty. Give it a text that names this write");
         }
-        return new BatchCommit(target, info.schema(), once, options.get(REPLACE));
+        return new BatchCommit(target, matchColumns(), once, options.get(REPLACE));
     }
 
     @Override
@@ -58,7 +67,7 @@ record SparkWrite(Target target, LogicalWriteInfo info, Map<String, String> opti
         if (options.get(ONCE) != null) {
             throw Target.refusal("leave out the option once, since a query stores each epoch once anyway");
         }
-        return new EpochCommits(target, info.schema(), "spark/" + info.queryId(), options);
+        return new EpochCommits(target, matchColumns(), "spark/" + info.queryId(), options);
     }
 
     @Override

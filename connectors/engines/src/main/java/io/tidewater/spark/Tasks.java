@@ -1,5 +1,7 @@
 package io.tidewater.spark;
 
+import com.esotericsoftware.kryo.DefaultSerializer;
+import com.esotericsoftware.kryo.serializers.JavaSerializer;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
@@ -12,11 +14,12 @@ import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
-import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /** What runs on the executors. */
-record Tasks(Target target, StructType schema, int count) implements DataWriterFactory, StreamingDataWriterFactory {
+record Tasks(Target target, Columns columns, int count) implements DataWriterFactory, StreamingDataWriterFactory {
+    /** Spark's Kryo cannot handle records by itself. */
+    @DefaultSerializer(JavaSerializer.class)
     private record Message(List<TaskOutput> outputs) implements WriterCommitMessage {}
 
     static List<TaskOutput> outputs(WriterCommitMessage[] messages) {
@@ -49,7 +52,7 @@ record Tasks(Target target, StructType schema, int count) implements DataWriterF
         @Override
         public void write(InternalRow row) {
             if (writer == null) {
-                writer = new TaskWriter<>(client, tasks.target().table(), SparkRows.of(tasks.schema()));
+                writer = tasks.columns().openWriter(client, tasks.target().table());
             }
             writer.write(row);
         }

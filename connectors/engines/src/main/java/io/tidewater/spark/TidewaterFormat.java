@@ -1,5 +1,6 @@
 package io.tidewater.spark;
 
+import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.Target;
 import java.util.HashMap;
 import java.util.List;
@@ -57,11 +58,12 @@ public final class TidewaterFormat implements DataSourceRegister, SessionConfigS
         Target target = Target.of(own, List.of(SparkWrite.ONCE, SparkWrite.REPLACE, EpochCommits.ACCEPT_EPOCH));
         // Spark prints what holds these in its plans and errors.
         options.remove("token");
-        return new Destination(target, schema, options);
+        return new Destination(target, new OpenNames(), schema, options);
     }
 
     /** It shows Spark the frame's own columns, and matches them to the table's itself. */
-    private record Destination(Target target, StructType frame, Map<String, String> options) implements SupportsWrite {
+    private record Destination(Target target, OpenNames names, StructType frame, Map<String, String> options)
+            implements SupportsWrite {
         @Override
         public String name() {
             return target.table();
@@ -84,7 +86,7 @@ public final class TidewaterFormat implements DataSourceRegister, SessionConfigS
 
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-            return new SparkWrite(target, info, options, false);
+            return new SparkWrite(target, names, info, options, false);
         }
 
         @Override
