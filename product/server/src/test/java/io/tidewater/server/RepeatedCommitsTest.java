@@ -74,10 +74,10 @@ class RepeatedCommitsTest {
         assertThat(commit("", ROW + "\n{}")).isEqualTo(STORED);
         assertThat(commit("", ROW + "\n{}")).isEqualTo(STORED);
         assertThat(commit("", ROW)).isEqualTo("commit_conflict");
-        assertThat(commit("", ROW + "\n{}\n{}")).isNotEqualTo(STORED);
+        assertThat(commit("", ROW + "\n{}\n{}")).isEqualTo("commit_conflict");
         open();
         assertThat(commit("", "")).isEqualTo(STORED);
-        assertThat(commit("", "{}")).isNotEqualTo(STORED);
+        assertThat(commit("", "{}")).isEqualTo("commit_conflict");
     }
 
     @Test

@@ -11,7 +11,9 @@ import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.SavedTransaction.PastCommitter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -33,6 +35,10 @@ public final class Transactions {
 
     private final TableName table;
     private final TreeMap<String, SavedTransaction> entries = new TreeMap<>();
+
+    /** How many own rows each name's last commit had. It decides only replies, so a snapshot does not keep it. */
+    private final Map<String, Long> lastRows = new HashMap<>();
+
     private long sizeBytes;
 
     Transactions(TableName table, List<SavedTransaction> saved) {
@@ -72,7 +78,9 @@ public final class Transactions {
         // Before the token, since the holder may have been fenced after its commit and before the reply reached it.
         for (PastCommitter past : entry.committers()) {
             if (past.token() == commit.token() && past.number() == commit.number()) {
-                return Optional.of(answer(commit, commit.likenessTo(past, entry, schemas)));
+                return Optional.of(answer(
+                        commit,
+                        hasAnotherCount(commit, entry) ? Likeness.OTHER : commit.likenessTo(past, entry, schemas)));
             }
         }
         // That number is stored, but not what it held. Success would drop the rows of a caller that reuses a handle.
@@ -149,6 +157,7 @@ public final class Transactions {
         }
         if (entry != null) {
             entries.remove(entry.name());
+            lastRows.remove(entry.name());
             sizeBytes -= sizeOf(entry);
         }
         return Outcome.DONE;
@@ -167,6 +176,8 @@ public final class Transactions {
     /** Takes a commit that has no {@link #obstacleTo obstacle}. */
     void take(CommitAttempt commit, long rows, long atMillis) {
         SavedTransaction old = named(commit.name());
+        CommitContents own = commit.contents();
+        lastRows.compute(old.name(), (_, _) -> own == null ? null : own.rows());
         var committers = new ArrayList<>(old.committers());
         committers.removeIf(past -> past.token() == commit.token());
         committers.add(
@@ -197,6 +208,14 @@ public final class Transactions {
     /** See {@link Reconciler}. */
     void replaceAll(UnaryOperator<SavedTransaction> change) {
         entries().stream().map(change).forEach(this::put);
+    }
+
+    private boolean hasAnotherCount(CommitAttempt repeat, SavedTransaction entry) {
+        CommitContents sent = repeat.contents();
+        return sent != null
+                && repeat.endsInNulls()
+                && repeat.number() == entry.commits()
+                && lastRows.getOrDefault(entry.name(), sent.rows()) != sent.rows();
     }
 
     private Outcome answer(CommitAttempt repeat, Likeness likeness) {
