@@ -119,7 +119,7 @@ def test_empty_parts_do_not_keep_a_folder_out(cluster: Cluster) -> None:
     for number, frame in enumerate([pd.DataFrame(), pd.DataFrame({"id": []})]):
         for form in ("csv", "parquet", "feather", "json"):
             getattr(frame, f"to_{form}")(f"out/{number}.{form}")
-        frame.to_csv(f"out/{number}.csv.gz", index=False)
+        frame.to_csv(f"out/packed-{number}.csv.gz", index=False)
     pl.DataFrame().write_parquet("out/polars.parquet")
     table = create(cluster, "--columns", "id long not null")
 

@@ -117,3 +117,21 @@ def test_rows_that_are_read_ahead_keep_their_values(tw: Client, table: str) -> N
         out.commit()
 
     assert stored(tw, table) == [{"id": n, "s": None, "parts": [n, n]} for n in range(300)]
+
+
+def test_fields_that_cannot_be_gained_take_only_their_own_rows_with_them(tw: Client, table: str) -> None:
+    odd: list[dict[str, Any]] = [{"id": 2, "x": {"y": 1}, "x.y": 1}, {"id": 3, "s.a": 1}]
+    aside: list[Any] = []
+    with tw.stream(table, "job", on_rejected=lambda row, _: aside.append(row)) as stream:
+        stream.append([{"id": 1, "note": "kept"}, *odd])
+
+    assert aside == odd
+    assert [row["note"] for row in stored(tw, table)] == ["kept"]
+
+
+def test_a_post_finds_a_table_whose_field_ids_are_large(tw: Client, cluster: Cluster) -> None:
+    name, field = f"gain.t{uuid4().hex}", {"id": 2_000_000_000, "name": "id", "type": "long", "required": False}
+    post(cluster, "", json.dumps({"table": name, "schema": {"type": "struct", "fields": [field]}}).encode())
+    tw.add_column(name, "late", "long")
+
+    assert post(cluster, f"/{name}/rows", b'{"id": 1}').get("rows") == 1

@@ -181,7 +181,7 @@ class Fitter:
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
         elif hasattr(rows, "__arrow_c_stream__"):
             table = rows if isinstance(rows, pa.Table) else pa.table(rows)
-            parts, row_at = self._from_arrow(table, rejected), lambda at: _row_of(table, at)
+            parts, row_at = self._from_arrow(table, rejected, declared=True), lambda at: _row_of(table, at)
         elif hasattr(rows, "collect"):
             raise TypeError("append takes rows, not a query: collect() it first")
         elif isinstance(rows, Mapping | str | bytes):
@@ -269,7 +269,7 @@ class Fitter:
             for table, start, others in packed
         ]
 
-    def _from_arrow(self, given: pa.Table, rejected: dict[int, str]) -> list[pa.Table]:
+    def _from_arrow(self, given: pa.Table, rejected: dict[int, str], *, declared: bool = False) -> list[pa.Table]:
         if not given.num_rows:
             return []
         self._check_ranges(given.schema)
@@ -296,7 +296,7 @@ class Fitter:
                     yield exact, range(start, start + part.num_rows)
                 start += part.num_rows
 
-        converted = iter(self._converted(inexact(), rejected))
+        converted = iter(self._converted(inexact(), rejected, declared=declared))
         return [next(converted) if part is None else part for part in parts]
 
     def _tells_a_type(self, field: pa.Field) -> bool:
@@ -399,24 +399,31 @@ class Fitter:
         return columns
 
     def _converted(
-        self, pieces: Iterator[_Piece], rejected: dict[int, str], following: _Following = tuple
+        self,
+        pieces: Iterator[_Piece],
+        rejected: dict[int, str],
+        following: _Following = tuple,
+        *,
+        declared: bool = False,
     ) -> list[pa.Table]:
         """A table for each piece. The next pieces are prepared while a node works."""
         under_way: deque[Callable[[], pa.Table]] = deque()
         tables = []
         for piece in pieces:
-            under_way.append(self._start(piece, rejected, following))
+            under_way.append(self._start(piece, rejected, following, declared=declared))
             if len(under_way) == _CONVERSIONS_AT_ONCE:
                 tables.append(under_way.popleft()())
         return tables + [finish() for finish in under_way]
 
-    def _start(self, piece: _Piece, rejected: dict[int, str], following: _Following) -> Callable[[], pa.Table]:
+    def _start(
+        self, piece: _Piece, rejected: dict[int, str], following: _Following, *, declared: bool
+    ) -> Callable[[], pa.Table]:
         rows, numbers = piece
 
         def in_halves() -> pa.Table:
             half = len(numbers) // 2
             halves = iter([(rows[:half], numbers[:half]), (rows[half:], numbers[half:])])
-            return self._united(self._converted(halves, rejected, following))
+            return self._united(self._converted(halves, rejected, following, declared=declared))
 
         tagged = isinstance(rows, list)
         encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
@@ -424,6 +431,8 @@ class Fitter:
             return in_halves
         check_size(len(encoded), 1)
         fields = {"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded}
+        if declared:
+            fields["declared"] = True
         wait = self._convert(self._conversion | fields | {"find_columns": self._writer is not None})
 
         def finish() -> pa.Table:
@@ -437,7 +446,7 @@ class Fitter:
                 later, columns = self.latest, reply["new_columns"]
                 if later.later_id == self.later_id:
                     later = self._for_columns(self._judged_by(chain(rows, following()), columns) if tagged else columns)
-                return later._start(piece, rejected, following)()
+                return later._start(piece, rejected, following, declared=declared)()
             for bad in reply["rejected"]:
                 if self._on_rejected is None:
                     raise _refusal(numbers[bad["row"]], bad["message"])

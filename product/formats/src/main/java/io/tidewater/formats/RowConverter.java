@@ -64,7 +64,7 @@ public final class RowConverter {
         };
         RowBatch fitted = call.tagged()
                 ? TaggedRows.decode(call.rows(), call.schema(), limit, rejections)
-                : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, rejections);
+                : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, call.declared(), rejections);
         return new Reply.Converted(rejected, toArrow(call.unrounded() ? fitted.unrounded() : fitted), null);
     }
 

@@ -113,7 +113,7 @@ class ArrowTest {
 
         assertThatThrownBy(() -> RowFormats.decode(RowFormat.ARROW, rows, table))
                 .hasMessageContainingAll("ID", "preserve_index=True");
-        assertThatThrownBy(() -> ArrowReader.decodeFrame(rows, table, 1 << 20, _ -> true))
+        assertThatThrownBy(() -> ArrowReader.decodeFrame(rows, table, 1 << 20, false, _ -> true))
                 .hasMessageContaining("preserve_index=True");
         assertThat(decode("pandas-range.arrows", Schema.parse("other long, v string"))
                         .rows())

@@ -872,6 +872,7 @@ components:
       properties:
         op: {const: convert_rows}
         find_columns: {type: boolean, description: If the rows have columns that the schema lacks then the reply has only those.}
+        declared: {type: boolean, description: Refuses Arrow text that would lose its leading zeros as a number.}
         table: {$ref: '#/components/schemas/TableName'}
         schema: {$ref: '#/components/schemas/Schema'}
         tagged: {type: boolean}

@@ -14,12 +14,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the columns and nested fields that rows bring and a schema lacks, and a type for each. An instance stands for
  * one place in the rows, where a {@link TypeGuess} judges the values. Those that no one type holds are left for the value
- * rules to refuse. The order in which it is shown things decides only the columns' order. Not thread-safe.
+ * rules to refuse. The order in which it is shown things decides no type. Not thread-safe.
  */
 public final class NewColumns {
     /** The first amounts that a writer sends may happen to be round, and a scale cannot be raised later. */
@@ -68,10 +69,18 @@ public final class NewColumns {
         return columns;
     }
 
-    /** The new columns, and the nested ones that lead to new fields. */
+    /** The new columns, and the nested ones that lead to new fields. Any that no table could have is left out. */
     public Optional<Schema> result() {
+        List<Field> columns = Stream.ofNullable(type())
+                .flatMap(row -> row.children().stream())
+                .filter(column -> asSchema(List.of(column)).isPresent())
+                .toList();
+        return columns.isEmpty() ? Optional.empty() : asSchema(columns);
+    }
+
+    private static Optional<Schema> asSchema(List<Field> columns) {
         try {
-            return Optional.ofNullable(type()).map(row -> Schema.of(row.children()));
+            return Optional.of(Schema.of(columns));
         } catch (TidewaterException noTableCanHaveThem) {
             return Optional.empty();
         }
@@ -268,11 +277,36 @@ public final class NewColumns {
         var fields = new ArrayList<Field>();
         members.forEach((name, member) ->
                 Optional.ofNullable(member.type()).ifPresent(type -> fields.add(Field.optional(name, type))));
+        removeClashes(fields);
         if (fields.isEmpty() && known == null) {
             // An object is a value even if it holds none, and a struct must have a field.
             members.keySet().forEach(name -> fields.add(Field.optional(name, Type.STRING)));
             return fields.isEmpty() ? Type.map(Type.STRING, Type.STRING) : new Type.Struct(fields);
         }
         return fields.isEmpty() ? null : new Type.Struct(fields);
+    }
+
+    /** A table cannot have both {@code "a.b"} and a field {@code b} of {@code a}. The earlier stays. */
+    private void removeClashes(List<Field> fields) {
+        if (fields.isEmpty() || members.keySet().stream().noneMatch(name -> name.contains("."))) {
+            return;
+        }
+        var owners = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+        for (Field field : known == null ? List.<Field>of() : known.children()) {
+            pathsOf(field).forEach(path -> owners.put(path, field.name()));
+        }
+        for (Field field : List.copyOf(fields)) {
+            if (pathsOf(field)
+                    .allMatch(path -> owners.getOrDefault(path, field.name()).equals(field.name()))) {
+                pathsOf(field).forEach(path -> owners.put(path, field.name()));
+            } else {
+                fields.remove(field);
+            }
+        }
+    }
+
+    private static Stream<String> pathsOf(Field field) {
+        Stream<String> below = field.type().children().stream().flatMap(NewColumns::pathsOf);
+        return Stream.concat(Stream.of(field.name()), below.map(path -> field.name() + "." + path));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.api.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -430,6 +431,7 @@ public sealed interface Call<R extends Reply> {
      * @param setAside reads on past a row that does not fit
      * @param unrounded if fitting rounds a number to a float, the reply has every float as a double, with its digits
      * @param findColumns if the rows have columns that the schema lacks, the reply has only those
+     * @param declared the program itself gave Arrow, whose text is no number if that would lose its leading zeros
      */
     @JsonTypeName("convert_rows")
     record ConvertRows(
@@ -439,7 +441,8 @@ public sealed interface Call<R extends Reply> {
             boolean setAside,
             boolean unrounded,
             byte[] rows,
-            boolean findColumns)
+            boolean findColumns,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean declared)
             implements Call<Reply.Converted> {}
 
     /**

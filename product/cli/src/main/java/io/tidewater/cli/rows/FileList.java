@@ -91,7 +91,7 @@ final class FileList {
     private static void refuseStrayCopies(List<Path> files) throws IOException {
         var byOriginal = new LinkedHashMap<Path, Path>();
         for (Path file : files.stream().sorted().toList()) {
-            Path other = byOriginal.putIfAbsent(without(COPY, file), file);
+            Path other = file.toFile().length() == 0 ? null : byOriginal.putIfAbsent(without(COPY, file), file);
             if (other != null) {
                 throw mayBeACopy(file, other);
             }
@@ -99,7 +99,7 @@ final class FileList {
         for (var each : byOriginal.entrySet()) {
             Path file = each.getValue();
             Path other = byOriginal.getOrDefault(without(NUMBERING, each.getKey()), file);
-            if (!other.equals(file) && Files.size(file) > 0 && Files.mismatch(file, other) < 0) {
+            if (!other.equals(file) && Files.mismatch(file, other) < 0) {
                 throw mayBeACopy(file, other);
             }
         }

@@ -128,11 +128,12 @@ public final class ArrowReader implements BatchReader {
     }
 
     /** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
-    public static RowBatch decodeFrame(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
+    public static RowBatch decodeFrame(
+            byte[] bytes, Schema target, int limitBytes, boolean declared, Rejections rejections) {
         try {
             ArrowReader reader = new ArrowReader(messagesOf(bytes, false), limitBytes, true);
             reader.refuseNotedColumns(target);
-            return checked(() -> reader.new Sieve(target, limitBytes, rejections).readAll());
+            return checked(() -> reader.new Sieve(target, limitBytes, declared, rejections).readAll());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -265,14 +266,16 @@ public final class ArrowReader implements BatchReader {
     private final class Sieve {
         private final Schema target;
         private final int limitBytes;
+        private final boolean declared;
         private final Rejections rejections;
         private final List<RowBatch> kept = new ArrayList<>();
         private final Budget keptBytes;
         private long rowsBefore;
 
-        Sieve(Schema target, int limitBytes, Rejections rejections) {
+        Sieve(Schema target, int limitBytes, boolean declared, Rejections rejections) {
             this.target = target;
             this.limitBytes = limitBytes;
+            this.declared = declared;
             this.rejections = rejections;
             keptBytes = new Budget(limitBytes);
         }
@@ -292,7 +295,7 @@ public final class ArrowReader implements BatchReader {
                 copied.reset();
                 nextRow = from;
                 copyRows(to - from);
-                RowBatch fitted = Conversion.byName(rows.build(), target, new Budget(limitBytes));
+                RowBatch fitted = Conversion.byName(rows.build(), target, new Budget(limitBytes), declared);
                 keptBytes.spendBytes(fitted.sizeBytes() + (long) COLUMN_OVERHEAD * target.size());
                 kept.add(fitted);
                 return true;

@@ -26,33 +26,32 @@ public final class Conversion {
     private static final Pattern LEADING_ZERO = Pattern.compile("[-+]?0\\d");
 
     private final Budget budget;
-    private final boolean ofFile;
+    private final boolean declared;
 
-    private Conversion(Budget budget, boolean ofFile) {
+    private Conversion(Budget budget, boolean declared) {
         this.budget = budget;
-        this.ofFile = ofFile;
+        this.declared = declared;
     }
 
     /** A valid batch of the target schema, or a failure that names row, column and reason. */
     public static RowBatch byName(RowBatch batch, Schema target) {
-        return byName(batch, target, new Budget());
+        return byName(batch, target, new Budget(), true);
     }
 
-    /** The same, paying for the columns that it makes from the budget. */
-    public static RowBatch byName(RowBatch batch, Schema target, Budget budget) {
-        RowBatch converted = unchecked(batch, target, budget);
+    /**
+     * The same, paying for the columns that it makes from the budget.
+     *
+     * @param declared whether the rows' author chose their types, unlike a client that packs a program's objects
+     */
+    public static RowBatch byName(RowBatch batch, Schema target, Budget budget, boolean declared) {
+        RowBatch converted = new Conversion(budget, declared).fit(batch, target);
         BatchCodec.checkValues(converted);
         return converted;
     }
 
-    /** The same for a caller that validates the batch itself, since values that keep their type are not looked at. */
+    /** The same for declared rows, and a caller that validates the batch itself, since values that keep their type are not looked at. */
     public static RowBatch unchecked(RowBatch given, Schema target, Budget budget) {
-        return new Conversion(budget, false).fit(given, target);
-    }
-
-    /** The same for rows of a file, whose text is not taken for a number if that would lose its leading zeros. */
-    static RowBatch ofFile(RowBatch given, Schema target) {
-        return new Conversion(new Budget(), true).fit(given, target);
+        return new Conversion(budget, true).fit(given, target);
     }
 
     private RowBatch fit(RowBatch given, Schema target) {
@@ -143,12 +142,12 @@ public final class Conversion {
     }
 
     private Object unlessACode(Object value, Type to) {
-        if (ofFile
+        if (declared
                 && value instanceof String text
                 && ValueRules.isNumber(to.kind())
                 && LEADING_ZERO.matcher(text).lookingAt()) {
-            throw new BadRowException("the file declares " + Lexer.show(text) + " to be text, and as a " + to
-                    + " it would lose its leading zeros: give the table a string column, or cast the file's");
+            throw new BadRowException("the input declares " + Lexer.show(text) + " to be text, and as a " + to
+                    + " it would lose its leading zeros: give the table a string column, or cast the input's");
         }
         return value;
     }

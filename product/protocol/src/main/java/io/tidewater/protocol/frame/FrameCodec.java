@@ -171,7 +171,8 @@ public final class FrameCodec {
                             call.setAside(),
                             call.unrounded(),
                             rows,
-                            call.findColumns()));
+                            call.findColumns(),
+                            call.declared()));
         }
         return new Frame.Invalid(
                 request.id(),

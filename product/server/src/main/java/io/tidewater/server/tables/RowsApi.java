@@ -49,8 +49,10 @@ public final class RowsApi {
                 Caffeine.newBuilder()
                         .expireAfterWrite(Duration.ofMinutes(1))
                         .maximumWeight(MOST_KEPT_FIELDS)
-                        .<TableName, TableDefinition>weigher((_, table) ->
-                                table.schemas().size() * table.schema().highestId())
+                        .<TableName, TableDefinition>weigher((_, table) -> (int) Math.min(
+                                Integer.MAX_VALUE,
+                                table.schemas().size()
+                                        * table.schema().allFields().count()))
                         .executor(Runnable::run)
                         .build()
                         .asMap(),
