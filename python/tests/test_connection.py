@@ -71,8 +71,8 @@ class Node:
         frames, self.frames = self.frames, []
         return [(kind, number) for kind, number, _ in frames if kind not in (Kind.BIND, Kind.PING)]
 
-    async def keep_alive_until(self, reply: asyncio.Future[Message], *, pings: bool) -> None:
-        while not reply.done() and now() < 100:
+    async def keep_alive_until(self, reply: asyncio.Future[Message], *, pings: bool, seconds: int = 100) -> None:
+        while not reply.done() and now() < seconds:
             await asyncio.sleep(0.3)
             self.say(Kind.ALIVE, int(pings and any(kind == Kind.PING for kind, _, _ in self.frames)))
             self.frames.clear()
@@ -154,6 +154,20 @@ async def test_a_late_answer_opens_no_other_connection_even_under_another_name(n
 
     assert await node.heard() == [(Kind.CALL, 2)]
     assert (node.dials, node.health) == (1, [("seed", Health.UP), ("a", Health.UP)])
+
+
+@on_a_fake_clock
+async def test_a_call_that_a_live_node_has_lost_ends_with_a_retry_signal(node: Node) -> None:
+    lost = node.append("job", ALLOWANCE)
+    held = node.links.send("a", {"op": "routes", "wait_millis": 60_000})
+    await node.keep_alive_until(lost, pings=True, seconds=240)
+
+    assert now() >= 120
+    assert lost.result()["code"] == "unavailable"
+    assert not held.done()
+    node.append("job", ALLOWANCE)
+    assert await node.heard() == [(Kind.APPEND, 3)]
+    assert node.dials == 1
 
 
 @on_a_fake_clock

@@ -26,6 +26,8 @@ _DEAD_AFTER = 50
 # How long a connection that the other machine has accepted may wait for its hello. A new one would only queue again.
 _LONGEST_QUEUE = 200
 
+# Four times the node's deadline, which a call may use once for credit and once for its reply.
+_LOST_AFTER_S = 120
 _SPARE_AFTER_S = 60
 # Behind more rows than this, a late ping may show only that the client's own link is narrow.
 _FEW_BYTES = 256 << 10
@@ -77,6 +79,7 @@ class _Call:
     known_to_node: bool = False
     granted: bool = False
     unasked_bytes: int = 0
+    owed_s: int = 0  # for how long the node has answered pings, and not this
 
     @property
     def row_bytes(self) -> int:
@@ -102,7 +105,8 @@ class Connection:
         self._asking: defaultdict[tuple[Any, ...], deque[_Call]] = defaultdict(deque)
         self._unwritten: deque[Frame] = deque()
         self._has_unwritten = asyncio.Event()
-        self._ticks = self._heard_at = self._ping_answered_at = 0
+        self._ticks = self._heard_at = self._ping_answered_at = self._aged_at = 0
+        self._ping_overtook = self._credit_flows = False
         self._pinged_at: int | None = 0
         self.used_at = now()
         self._accepted = self._ping_is_telling = self._slow = self._silent = False
@@ -214,12 +218,14 @@ class Connection:
                     self._slow = False
                     self._listener.changed(self, Health.UP)
                 self._pinged_at, self._ping_answered_at = None, self._ticks
+                if not self._ping_overtook and self._ticks - self._aged_at >= _PING_AFTER:
+                    self._age_calls()
         elif kind == Kind.ALLOWANCE and self._allowance is not None:
             self._allowance = int.from_bytes(body)
         elif (call := self._calls.get(number)) is None:
             return
         elif kind == Kind.GO:
-            call.granted = True
+            call.granted = self._credit_flows = True
             self._send_granted(call.stream)
         elif kind in (Kind.REPLY, Kind.APPENDED, Kind.REPLY_WITH_ROWS):
             reply = _wire.reply_in(kind, body)
@@ -227,6 +233,21 @@ class Connection:
             self._listener.answered(reply)
             if not call.reply.done():
                 call.reply.set_result(reply)
+
+    def _age_calls(self) -> None:
+        """Gives a call that the node has lost the answer that its deadline would have.
+
+        Only seconds count in which a ping was answered that went behind every call, so slowness makes none seem lost.
+        """
+        self._aged_at = self._ticks
+        in_line = set(itertools.chain(*self._asking.values())) if self._credit_flows else set()
+        self._credit_flows = False
+        for call in list(self._calls.values()):
+            call.owed_s = 0 if call in in_line else call.owed_s + 1
+            if call.owed_s > _LOST_AFTER_S + call.fields.get("wait_millis", 0) / 1000 and not call.reply.done():
+                self._withdraw(call, None)
+                message = f"{self.address} has lost the call, and its outcome is unknown"
+                call.reply.set_result({"result": "error", "code": "unavailable", "message": message})
 
     def _begin(self, call: _Call) -> None:
         if call.reply.done():
@@ -289,6 +310,7 @@ class Connection:
             self._pinged_at = self._ticks
             granted = sum(call.row_bytes for call in self._calls.values() if call.granted)
             self._ping_is_telling = self._unasked_bytes + granted <= _FEW_BYTES
+            self._ping_overtook = bool(self._unwritten)
             self._unwritten.appendleft(_wire.frame(Kind.PING, _PING_ID))
             self._has_unwritten.set()
             self._keep_watch()

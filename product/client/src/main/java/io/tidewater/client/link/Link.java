@@ -3,6 +3,7 @@ package io.tidewater.client.link;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.client.routing.Transport.Health;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The client's end of one connection. Calls have no timeout here: it is the connection that is watched. On the loop. */
+/** The client's end of one connection. It watches the connection, and leaves deadlines to the node. On the loop. */
 final class Link implements Dialer.Receiver {
     /** Three missed keep-alives, and less than the other nodes need to replace a frozen owner. */
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -29,6 +30,9 @@ final class Link implements Dialer.Receiver {
 
     /** Behind more rows than this, a late ping may show only that the client's own link is narrow. */
     private static final int FEW_BYTES = 256 << 10;
+
+    /** Four times the node's deadline, which a call may use once for credit and once for its reply. */
+    private static final long LOST_AFTER_SECONDS = 4 * Deadlines.CALL.toSeconds();
 
     private final Links links;
     private final String address;
@@ -50,8 +54,10 @@ final class Link implements Dialer.Receiver {
     /** When the ping under way was sent, or the last was answered. Until admission, dialling counts as a ping. */
     private long pingNanos;
 
+    private long agedNanos;
     private boolean pinging = true;
     private boolean accepted;
+    private boolean creditFlows;
     private boolean pingIsTelling;
     private long usedNanos;
     private boolean slow;
@@ -63,6 +69,7 @@ final class Link implements Dialer.Receiver {
         this.links = links;
         this.address = address;
         this.pingNanos = links.loop.nanoTime();
+        this.agedNanos = pingNanos;
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
         this.heardNanos = pingNanos + SILENT_NANOS;
         this.pipe = dialer.dial(Transport.addressOf(address), this);
@@ -160,6 +167,7 @@ final class Link implements Dialer.Receiver {
         } else if (frame instanceof Frame.Go go) {
             Outgoing outgoing = unanswered.get(go.id());
             if (outgoing != null) {
+                creditFlows = true;
                 credits.granted(outgoing);
             }
         } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
@@ -169,10 +177,29 @@ final class Link implements Dialer.Receiver {
             }
             pinging = false;
             pingNanos = heardNanos;
+            if (heardNanos - agedNanos >= PING_AFTER_NANOS) {
+                ageCalls();
+            }
         } else if (frame instanceof Frame.News news) {
             links.admission().learned(news.routes());
             links.tell(watcher -> watcher.learned(null, news.routes()));
         }
+    }
+
+    /**
+     * Gives a call that the node has lost the answer that its deadline would have. Only seconds in which a ping was answered
+     * count, and a ping queues behind the calls before it, so a narrow link or a starved node makes no call seem lost.
+     */
+    private void ageCalls() {
+        agedNanos = heardNanos;
+        for (Outgoing outgoing : List.copyOf(unanswered.values())) {
+            outgoing.owedSeconds = outgoing.mayWait(creditFlows) ? 0 : outgoing.owedSeconds + 1;
+            if (outgoing.owedSeconds > LOST_AFTER_SECONDS + Deadlines.waitMillis(outgoing.call) / 1000) {
+                cancel(outgoing);
+                outgoing.reply.complete(Reply.Failure.of(Deadlines.missed()));
+            }
+        }
+        creditFlows = false;
     }
 
     private void receiveEarly(Frame frame) {

@@ -26,11 +26,19 @@ final class Outgoing {
 
     boolean granted;
 
+    /** For how long the node has answered pings, and not this. */
+    int owedSeconds;
+
     Outgoing(int id, Call<?> call, CompletableFuture<Reply> reply, long madeNanos) {
         this.id = id;
         this.call = call;
         this.reply = reply;
         this.madeNanos = madeNanos;
+    }
+
+    /** The node has no deadline for an ask while it grants others, nor for rows that are still on their way here. */
+    boolean mayWait(boolean creditFlows) {
+        return onRoom != null ? granted || creditFlows : queue != null && creditFlows;
     }
 
     int rowBytes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.fake.FakeClock;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LinksTest {
@@ -148,10 +150,15 @@ class LinksTest {
     }
 
     @Test
-    void aLateAnswerNeverCostsTheConnection() {
-        var late = append("job", 1);
+    void aCallThatALiveNodeHasLostEndsWithARetrySignalAndNeverCostsTheConnection() {
+        var lost = append("job", ALLOWANCE);
 
-        assertThat(keepAlive(late, true)).isEqualTo(600);
+        assertThat(keepAlive(lost, true)).isBetween(120L, 240L);
+        assertThat(lost).isCompletedWithValue(List.of(Reply.Failure.of(Deadlines.missed())));
+        assertThat(socket().sent).contains(new Frame.Cancel(1));
+
+        append("job", ALLOWANCE);
+        assertThat(socket().appendsSent()).containsExactly(1, 2);
         assertThat(sockets).hasSize(1);
     }
 
@@ -251,5 +258,21 @@ class LinksTest {
         socket().say(new Frame.Go(1));
 
         assertThat(socket().appendsSent()).containsExactly(1, 2);
+    }
+
+    @Test
+    void anAppendIsNotLostWhileThoseBeforeItAreBeingGranted() {
+        var asked = IntStream.range(0, 12)
+                .mapToObj(any -> append("job", ALLOWANCE + 1))
+                .toList();
+
+        for (int id = 1; id <= asked.size(); id++) {
+            keepAlive(clock.sleep(Duration.ofSeconds(25)), true);
+            socket().say(new Frame.Go(id));
+            socket().say(new Frame.Answer(id, new Reply.Appended(id)));
+        }
+
+        clock.runFor(Duration.ZERO);
+        assertThat(asked.get(11)).isCompletedWithValue(List.of(new Reply.Appended(12)));
     }
 }
