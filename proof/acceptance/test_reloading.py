@@ -1,13 +1,17 @@
 """Tokens, certificates and authorities are replaced under nodes that keep running."""
 
 import json
+import re
 import socket
 import ssl
 import subprocess
+import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack
+from datetime import UTC, datetime
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
+from random import Random
 
 import pytest
 import tidewater
@@ -15,6 +19,7 @@ import trustme
 from tidewater import Client, TidewaterError
 
 from harness import Cluster, answers, free_port, store_variables, wait_until
+from known import known, the_fault
 
 OLD, NEW, SPARE = (f"{name}-0123456789abcdef" for name in ("old", "new", "spare"))
 
@@ -60,7 +65,14 @@ class Secured(Cluster):
 
     def await_log(self, words: str, file: str) -> None:
         line = f"{words} [{self.folder / file}"
-        wait_until(lambda: line in (self.folder / "a.log").read_text(), line)
+        wait_until(lambda: line in self.log(), line)
+
+    def await_refusal(self, reason: str) -> None:
+        wait_until(lambda: re.search(f"Reloaded|{reason}", self.log()), reason)
+        assert "Reloaded" not in self.log()
+
+    def log(self) -> str:
+        return (self.folder / "a.log").read_text()
 
 
 @pytest.fixture
@@ -102,6 +114,15 @@ def test_a_node_that_has_replaced_everything_works_with_one_that_never_knew_the_
 
     # It is ready only once each of the two has reached the other.
     other = secured.start_node("b")
+
+    def nodes_known_to(url: str) -> int:
+        """Each node asks the other for its part of the status, which need not be healthy while shards move."""
+        request = urllib.request.Request(f"{url}/v1/status", headers={"Authorization": f"Bearer {NEW}"})
+        trust = ssl.create_default_context(cafile=secured.folder / "tls-ca")
+        with urllib.request.urlopen(request, context=trust) as status:
+            return len(json.load(status)["nodes"])
+
+    wait_until(lambda: nodes_known_to(secured.url) == nodes_known_to(other) == 2, "each node to reach its peer")
 
     with secured.client(NEW) as tw, secured.client(NEW, other) as through_other:
         tw.create_table("renewed.rows", {"id": "int64"}, tablets=4)
@@ -159,3 +180,63 @@ def test_an_emptied_file_of_authorities_keeps_no_client_out(secured: Secured) ->
 
     with tidewater.connect(secured.url, token=OLD, ca_file=kept) as tw:
         assert tw.list_tables() == []
+
+
+def test_an_expired_certificate_is_neither_taken_up_nor_started_with(secured: Secured) -> None:
+    expired = trustme.CA().issue_cert("127.0.0.1", not_after=datetime(2001, 2, 3, tzinfo=UTC))
+    expired.cert_chain_pems[0].write_to_path(secured.folder / "tls-cert")
+    expired.private_key_pem.write_to_path(secured.folder / "tls-key")
+
+    secured.await_refusal("tls-cert expired at 2001-02-03")
+
+    with secured.client(OLD) as tw:
+        assert tw.list_tables() == []
+    flags = [f"--{file}={secured.folder / file}" for file in ("tls-cert", "tls-key", "dir")]
+    command = ["node", "--store", "s3://tidewater/alone", "--listen", f"127.0.0.1:{free_port()}", *flags]
+    assert b"tls-cert expired at 2001-02-03" in secured.run(*command, expect=1).stderr
+
+
+def test_a_tokens_file_that_stops_within_a_token_changes_nothing(secured: Secured) -> None:
+    tokens = secured.folder / "tokens-file"
+    tokens.write_text(tokens.read_text()[:-2])
+
+    secured.await_refusal("ends within a token")
+
+    with secured.client(OLD) as whole, secured.client(OLD[:-2]) as part:
+        assert not is_refused(whole)
+        assert is_refused(part)
+
+
+@known("A file that stops after a whole line looks like one from which tokens were removed")
+def test_a_tokens_file_that_is_still_being_written_changes_nothing(secured: Secured) -> None:
+    path = secured.folder / "tokens-file"
+    first_line = path.read_text().splitlines()[0]
+    with path.open("w") as unfinished, secured.client(OLD) as tw:
+        print(first_line, file=unfinished, flush=True)
+        wait_until(lambda: re.search("Reloaded|Cannot reload", secured.log()), "the node to judge the file")
+
+        refused = is_refused(tw)
+    with the_fault():
+        assert not refused
+
+
+@known("The store checks a signed URL, and knows nothing of tokens")
+def test_a_signed_url_ends_with_its_token(secured: Secured) -> None:
+    trust = ssl.create_default_context(cafile=secured.folder / "tls-ca")
+    with secured.client(OLD) as tw:
+        tw.create_table("web.notes", {"note": "string"})
+        with tw.stream("web.notes", "job") as stream:
+            stream.append([{"note": Random(number).randbytes(1000).hex()} for number in range(5000)])
+        tw.checkpoint("web.notes")
+        headers = {"Authorization": f"Bearer {OLD}", "Content-Type": "application/json"}
+        scan = urllib.request.Request(f"{secured.url}/v1/tables/web.notes/scan", b'{"format": "files"}', headers)
+        with urllib.request.urlopen(scan, context=trust) as lines:
+            url = next(line["url"] for line in map(json.loads, lines) if "url" in line)
+        assert answers(url)
+
+        secured.admit("first", NEW)
+        wait_until(lambda: is_refused(tw), "the old token to be refused")
+
+    still_works = answers(url)
+    with the_fault():
+        assert not still_works

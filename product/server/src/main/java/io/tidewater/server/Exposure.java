@@ -19,7 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node listens, what it is called, and whom it lets in. Unsafe combinations fail before anything is bound. */
@@ -111,7 +111,8 @@ final class Exposure {
     FileWatch keepCurrent(String address, HttpListener listener, Connections connections) {
         var watch = new FileWatch();
         settings.find(Options.TOKENS_FILE)
-                .ifPresent(file -> follow(watch, List.of(file), texts -> {
+                .ifPresent(file -> follow(watch, List.of(file), (before, texts) -> {
+                    Tokens.requireWhole(file, texts.getFirst(), before.getFirst());
                     Tokens next = Tokens.parse(file, texts.getFirst());
                     // First, or a new token's request could be admitted and then cut.
                     connections.keepOnly(next.grants());
@@ -119,7 +120,7 @@ final class Exposure {
                     renewTowardsPeers();
                 }));
         settings.find(Options.TLS_CA)
-                .ifPresent(file -> follow(watch, List.of(file), _ -> {
+                .ifPresent(file -> follow(watch, List.of(file), (_, _) -> {
                     // Fails if the file holds no certificates.
                     trusting = HttpOptions.defaults().withCaFile(file);
                     renewTowardsPeers();
@@ -128,12 +129,12 @@ final class Exposure {
             follow(
                     watch,
                     List.of(settings.get(Options.TLS_CERT), settings.get(Options.TLS_KEY)),
-                    texts -> listener.present(pair(texts.getFirst(), texts.getLast()), address));
+                    (_, texts) -> listener.present(pair(texts.getFirst(), texts.getLast()), address));
         }
         return watch;
     }
 
-    private void follow(FileWatch watch, List<Path> files, Consumer<List<String>> apply) {
+    private void follow(FileWatch watch, List<Path> files, BiConsumer<List<String>, List<String>> apply) {
         watch.follow(files, files.stream().map(this::textAtStart).toList(), apply);
     }
 

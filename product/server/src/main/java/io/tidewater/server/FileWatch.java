@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +24,9 @@ final class FileWatch implements AutoCloseable {
 
     /**
      * @param inUse the files' texts as they were last read
-     * @param apply takes the new texts, or throws and changes nothing
+     * @param apply takes the texts in use and the new ones, or throws and changes nothing
      */
-    void follow(List<Path> files, List<String> inUse, Consumer<List<String>> apply) {
+    void follow(List<Path> files, List<String> inUse, BiConsumer<List<String>, List<String>> apply) {
         var _ = thread.scheduleWithFixedDelay(new Group(files, inUse, apply)::look, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -37,12 +37,12 @@ final class FileWatch implements AutoCloseable {
 
     static final class Group {
         private final List<Path> files;
-        private final Consumer<List<String>> apply;
+        private final BiConsumer<List<String>, List<String>> apply;
         private List<String> inUse;
         private List<String> lastSeen;
         private @Nullable String complaint;
 
-        Group(List<Path> files, List<String> inUse, Consumer<List<String>> apply) {
+        Group(List<Path> files, List<String> inUse, BiConsumer<List<String>, List<String>> apply) {
             this.files = files;
             this.apply = apply;
             this.inUse = inUse;
@@ -57,7 +57,7 @@ final class FileWatch implements AutoCloseable {
                 boolean settled = texts.equals(lastSeen);
                 lastSeen = texts;
                 if (settled && !texts.equals(inUse)) {
-                    apply.accept(texts);
+                    apply.accept(inUse, texts);
                     inUse = texts;
                     LOG.info("Reloaded {}", files);
                 }

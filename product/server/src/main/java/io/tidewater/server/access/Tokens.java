@@ -51,6 +51,17 @@ public final class Tokens {
         return tokens;
     }
 
+    /** Refuses a text whose writer seems to have stopped within one of the tokens of the text before it. */
+    public static void requireWhole(Path file, String text, String before) {
+        String last = List.of(text.split("\\s", -1)).getLast();
+        List<String> words = List.of(before.split("\\s", -1));
+        if (TOKEN.matcher(last).matches()
+                && !words.contains(last)
+                && words.stream().anyMatch(word -> word.startsWith(last))) {
+            throw invalid(file + " ends within a token: finish it, or end its last line");
+        }
+    }
+
     /** What this node shows its peers: the first node token. It accepts all of them, so that one can be replaced. */
     public @Nullable String nodeToken() {
         return nodeToken;

@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,12 @@ public final class HttpListener implements AutoCloseable {
         URI address = URI.create(url);
         if (!"https".equals(address.getScheme())) {
             return;
+        }
+        Instant expiry = certificate.getNotAfter().toInstant();
+        if (expiry.isBefore(Instant.now())) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "tls-cert expired at " + expiry + ": renew it, or correct this machine's clock");
         }
         try {
             // A certificate has neither an IPv6 address's brackets nor an absolute name's last dot.
