@@ -1,11 +1,13 @@
 """Open bugs of clusters with several buckets."""
 
+import subprocess
+from contextlib import suppress
 from itertools import count
 
 from pyiceberg.catalog.rest import RestCatalog
 
-from frail import FrailCluster
-from harness import wait_until
+from frail import FrailCluster, StoreRequest, behave
+from harness import PATIENCE_S, ROOT, wait_until
 from known import known, the_fault
 from test_buckets import TABLES, TWO, fill, listing, write_and_checkpoint
 
@@ -52,3 +54,25 @@ def test_a_table_that_moves_to_an_added_bucket_stays_at_one_endpoint(frail: Frai
         assert endpoints
         with the_fault():
             assert len(endpoints) == 1
+
+
+@known("A drop first lists the files, which format 1 put outside the table's folder")
+def test_a_cluster_begun_in_format_1_drops_a_table_whose_files_are_out_of_reach(frail: FrailCluster):
+    fixture = ROOT / "proof/fixtures/format-1"
+    frail.proxy.ask_store(StoreRequest("PUT", "/tidewater", {}, b""))
+    for file in (each for each in fixture.rglob("*") if each.is_file()):
+        key = f"/tidewater/sample/{file.relative_to(fixture)}"
+        frail.proxy.ask_store(StoreRequest("PUT", key, {}, file.read_bytes()))
+    frail.env["TIDEWATER_STORE"] = "s3://tidewater/sample"
+    frail.proxy.mischief = lambda request: 500 if request.method == "GET" and request.path.endswith(".avro") else None
+    frail.start_nodes()
+
+    drop = frail.spawn("table", "drop", "sample.types", "--yes")
+    with suppress(subprocess.TimeoutExpired):
+        drop.wait(15)
+    meanwhile = drop.poll()
+    frail.proxy.mischief = behave
+
+    assert drop.wait(PATIENCE_S) == 0
+    with the_fault():
+        assert meanwhile == 0

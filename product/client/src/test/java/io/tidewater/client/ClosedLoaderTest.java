@@ -4,6 +4,7 @@ import static io.tidewater.client.ShutdownHooksTest.ROW;
 import static io.tidewater.client.ShutdownHooksTest.connect;
 import static io.tidewater.client.ShutdownHooksTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.File;
 import java.net.URL;
@@ -16,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A runner of jobs may close the client's class loader before the JVM ends. */
 @Timeout(120)
@@ -36,6 +39,33 @@ class ClosedLoaderTest {
     @Test
     void aClientThatWroteNothingLeavesTheHooksAlone() throws Exception {
         assertThat(run(Runner.class, "idle")).contains(HOOK_ENDED.repeat(HOOKS)).endsWith("exit 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The threads that all clients share never end",
+            withExceptions = MultipleFailuresError.class)
+    void noThreadKeepsTheLoaderOnceTheLastClientIsClosed() throws Exception {
+        String said = run(ClosingJob.class, "");
+
+        assertThat(said).endsWith("exit 0");
+        assertSoftly(fault -> fault.assertThat(said).doesNotContain("still runs"));
+    }
+
+    static final class ClosingJob {
+        private ClosingJob() {}
+
+        public static void main(String[] arguments) throws InterruptedException {
+            try (Tidewater client = connect(Duration.ofSeconds(100), append -> new CompletableFuture<>())) {
+                client.stream("web.clicks", "job").close();
+            }
+            for (Thread thread : Thread.getAllStackTraces().keySet()) {
+                if (thread.getName().startsWith("tidewater-client")) {
+                    thread.join(3000);
+                    System.out.println(thread.getName() + (thread.isAlive() ? " still runs" : " has ended"));
+                }
+            }
+        }
     }
 
     static final class Runner {

@@ -1,18 +1,22 @@
 package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.lake.object.RawBytes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Files whose pass left their pages raw, and how maintenance shrinks them. */
 class CopyingPassTest {
@@ -79,6 +83,25 @@ class CopyingPassTest {
     @Test
     void aFewRowsAreCompressedAnyway() {
         assertThat(rawBytesOf(tableOf(Effort.COPY, labels(20), 1))).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The last append's snapshot keeps the raw file until the next append",
+            withExceptions = MultipleFailuresError.class)
+    void anIdleTableLetsGoOfTheRawFilesThatItHasCompressed() {
+        TestTable table = tableOf(Effort.COPY, labels(70_000), 1);
+        table.finish(table.startRewrite());
+        assertThat(rawBytesOf(table)).isZero();
+
+        for (int round = 0; round < 3; round++) {
+            table.advance(Duration.ofDays(10));
+            table.finish(table.startRewrite());
+        }
+
+        assertSoftly(fault -> fault.assertThat(table.store.objects.keySet())
+                .filteredOn(key -> key.endsWith(".parquet"))
+                .hasSize(1));
     }
 
     private static RowBatch labels(int rows) {

@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,6 +205,18 @@ class HistoryTest {
 
         assertSoftly(fault -> fault.assertThat(change.join().properties().get("tidewater.history"))
                 .startsWith(oldest));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Older snapshots are in segments, which only the catalog reads",
+            withExceptions = MultipleFailuresError.class)
+    void theStoredMetadataFileListsEverySnapshotThatTheCatalogDoes() {
+        commitFor(Duration.ofMinutes(1), Duration.ofSeconds(1));
+        String stored = new String(table.store.objects.get(table.base.metadataKey()), UTF_8);
+        int listed = TableMetadataParser.fromJson(stored).snapshots().size();
+
+        assertSoftly(fault -> fault.assertThat(snapshots()).hasSize(listed));
     }
 
     private void commitOne() {

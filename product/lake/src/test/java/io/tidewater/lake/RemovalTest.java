@@ -1,7 +1,9 @@
 package io.tidewater.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.filter.Filter;
@@ -35,6 +37,8 @@ import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Deletes and replacements on real files, as Tidewater's scan and unmodified Iceberg see them. */
 class RemovalTest {
@@ -336,6 +340,42 @@ class RemovalTest {
         assertThatThrownBy(() -> Futures.await(table.lake.sift(
                         table.definition, table.base, removal, true, table.nextPrefix(), table.nowMillis, impatient)))
                 .hasMessageContaining("given up");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Followers are told of replacements by their filters, which the properties keep",
+            withExceptions = MultipleFailuresError.class)
+    void aReplacementsFilterDoesNotOutliveItsHistory() {
+        table.append(rows(10));
+        String where = "amount = 987654321";
+        replace(where, Removal.of(Filter.parse(where, table.schema())), 4);
+
+        for (int round = 0; round < 3; round++) {
+            table.advance(Duration.ofDays(10));
+            commitEachMinute(1);
+        }
+
+        assertSoftly(fault -> fault.assertThat(new String(table.store.objects.get(table.base.metadataKey()), UTF_8))
+                .doesNotContain(where));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A damaged file cannot be rewritten", withExceptions = MultipleFailuresError.class)
+    void aDroppedColumnLeavesADamagedFile() {
+        table.append(rows(20));
+        var before = table.stock().files().getFirst().location();
+        table.store.objects.forEach((key, bytes) -> {
+            if (before.endsWith(key)) {
+                bytes[10] ^= 1;
+            }
+        });
+
+        table.change(new DefinitionChange.DropColumn("amount"));
+        table.maintain();
+
+        assertSoftly(fault -> fault.assertThat(table.stock().files())
+                .noneMatch(file -> file.location().equals(before)));
     }
 
     private void commitEachMinute(int commits) {

@@ -1,12 +1,17 @@
 package io.tidewater.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.store.FakeNetwork.Fate;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Twenty uploads of 2 MB at once, each of which would time out after 6 s if it were alone. */
 class SharedLinkTest {
@@ -67,6 +72,35 @@ class SharedLinkTest {
 
         assertThat(store.counts().failures()).isGreaterThan(3);
         assertThat(store.counts().hedges()).isEqualTo(hedges);
+    }
+
+    @Test
+    void anUploadIsStoredSoonAfterSixCopiesAreLost() {
+        var uploaded = uploadWhere(4_000_000, copy -> copy < 6 ? Fate.LOST : Fate.answered(40));
+
+        time.advance(Duration.ofSeconds(40));
+
+        assertSoftly(fault -> fault.assertThat(uploaded).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Copies are sent before anything shows that the link is slow",
+            withExceptions = MultipleFailuresError.class)
+    void anUploadThroughAProxyThatQueuesTakesLittleLongerThanTheLinkNeeds() {
+        long began = time.nanoTime();
+        var uploaded = uploadWhere(
+                900_000, copy -> Fate.answered(Math.max(6000, 6000 * (copy + 1) - (time.nanoTime() - began) / 1e6)));
+
+        time.advance(Duration.ofSeconds(18));
+
+        assertSoftly(fault -> fault.assertThat(uploaded).isCompleted());
+    }
+
+    private CompletableFuture<?> uploadWhere(int bytes, IntFunction<Fate> fateOfCopy) {
+        var copies = new AtomicInteger();
+        network.usually(writes -> writes ? fateOfCopy.apply(copies.getAndIncrement()) : Fate.answered(40));
+        return store.upload("packs/0", new byte[bytes]);
     }
 
     private CompletableFuture<Void> uploadAll() {

@@ -2,11 +2,17 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -53,6 +59,84 @@ class KnownStoreTroubleTest {
         story.pass(120);
 
         assertSoftly(fault -> fault.assertThat(written).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The claim needs the key that the store has locked",
+            withExceptions = MultipleFailuresError.class)
+    void aShardIsTakenOverWhileTheStoreLocksTheKeyOfAHalfSentWrite() {
+        var story = new Story();
+        Client.Writer writer = story.open("job");
+        var keys = new ArrayList<String>();
+        var halfSent = story.when(
+                story.logging(LogRecord.Append.class).and(request -> keys.add(request.key())), Fate.VANISHES);
+        var written = writer.append(1);
+        story.untilHit(halfSent);
+        story.owner().kill();
+        halfSent.lift();
+        var lock = story.hold(request -> request.puts() && keys.contains(request.key()));
+        story.untilHit(lock);
+
+        story.pass(20);
+        boolean servedMeanwhile = written.isDone();
+        lock.lift();
+        story.await(written);
+
+        assertSoftly(fault ->
+                fault.assertThat(servedMeanwhile).as("served within 20 s").isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No ended epoch notes the folders of a table that the uploader dropped",
+            withExceptions = MultipleFailuresError.class)
+    void anUploadThatLandsAfterItsOwnNodeDroppedTheTableIsDeleted() {
+        var story = new Story();
+        story.write(1);
+        var late = story.hold(uploading(ToyLake.DATA_SUFFIX));
+        var checkpoint = story.client.checkpoint(ORDERS);
+        story.untilHit(late);
+        late.stopMatching();
+        story.await(checkpoint);
+        story.await(story.client.drop(ORDERS));
+        story.until(() -> dataFilesIn(story).isEmpty());
+        story.pass(2);
+
+        late.lift();
+        story.pass(180);
+
+        assertSoftly(fault -> fault.assertThat(dataFilesIn(story)).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Put-if-absent is the only fence, and is probed only at the start",
+            withExceptions = MultipleFailuresError.class)
+    void aDeposedOwnersLateWriteBreaksNoPromiseOnAStoreThatIgnoresItsCondition() {
+        var story = new Story(Settings.builder().shards(1).shardsPerNode(0), 1);
+        Machine old = story.owner();
+        Client job = story.newClient();
+        story.confine(job, old);
+        Client.Writer writer = story.await(job.open(ORDERS, "job"));
+        var keys = new ArrayList<String>();
+        var late = story.hold(
+                Story.sentBy(old).and(story.logging(LogRecord.Append.class)).and(request -> keys.add(request.key())));
+        writer.append(1);
+        story.untilHit(late);
+        story.estrange(old);
+        story.freezeOwner();
+        story.pass(1);
+
+        // To the late write, a key that is missing is the same as a condition that is ignored.
+        story.cluster.store().direct().delete(List.of(keys.getFirst()));
+        story.cluster.auditors().history().windBack();
+        late.lift();
+        old.wake();
+        Throwable broken = catchThrowable(() -> story.pass(5));
+
+        assertSoftly(fault -> fault.assertThat(String.valueOf(broken)).doesNotContain("LostClaimCommitsNothing"));
+        assertThat(broken).isNull();
     }
 
     private static List<String> dataFilesIn(Story story) {

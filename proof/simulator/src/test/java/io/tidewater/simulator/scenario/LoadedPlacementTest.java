@@ -1,6 +1,7 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.table.TableName;
@@ -27,6 +28,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The placement in a closed loop: real nodes are offered an uneven load, and one that has more than it can carry finds
@@ -102,6 +105,18 @@ class LoadedPlacementTest {
         trueCapacities.put(slow, CAPACITY / 20);
         offer(0.3, 30);
         assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A slow node that is offered over half its capacity passes for a busy one",
+            withExceptions = MultipleFailuresError.class)
+    void soIsOneInABusyCluster() {
+        offer(0.7, 45);
+        Machine slow = Collections.min(loads.keySet(), Comparator.comparing(loads::get));
+        trueCapacities.put(slow, CAPACITY / 20);
+        offer(0.7, 12);
+        assertSoftly(fault -> fault.assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20));
     }
 
     @Test

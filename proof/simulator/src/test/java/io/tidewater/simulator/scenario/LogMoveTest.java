@@ -2,7 +2,9 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogFolder;
@@ -21,11 +23,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Logs that change their bucket. */
 class LogMoveTest {
@@ -219,6 +224,43 @@ class LogMoveTest {
                 .filteredOn(key -> !Keys.isMark(key) && !LogFolder.isMarker(key))
                 .filteredOn(key -> parent.fences().stream().map(parent::keyAt).noneMatch(key::equals))
                 .containsExactly(parent.folder().snapshot(parent.position() + 1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Packs stay in the bucket that the log has left",
+            withExceptions = MultipleFailuresError.class)
+    void aTableWhoseLogAndFilesAreElsewhereIsNotHeldUpByTheSlowBucket() {
+        TableName table = IntStream.range(0, 100)
+                .mapToObj(number -> story.await(story.client.createTable(new TableName("shop", "t" + number), 1))
+                        .name())
+                .filter(name -> store.bucketOf(story.cluster
+                                .auditors()
+                                .history()
+                                .tablet(name, 0)
+                                .home()
+                                .base()
+                                .metadataKey())
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        story.await(story.client.open(table, "job").thenCompose(job -> job.append(1)));
+        story.pass(5);
+        slowDown(0);
+        writeFor(60);
+        assertThat(bucket()).isOne();
+        var narrow = story.hold(in(0).and(Story.reading(".pack")));
+        story.owner().kill();
+        story.cluster.machines().forEach(machine -> machine.disk().wipe());
+        story.await(writer.append(1));
+
+        var checkpoint = story.client.checkpoint(table);
+        story.pass(15);
+        boolean doneMeanwhile = checkpoint.isDone();
+        narrow.lift();
+        story.await(checkpoint);
+
+        assertSoftly(fault -> fault.assertThat(doneMeanwhile).isTrue());
     }
 
     @ParameterizedTest

@@ -118,6 +118,18 @@ final class Load {
         steady.forEach(stream -> stream.sendEvery(Duration.ofNanos((long) (1e9 / (times - 1))), untilSecond));
     }
 
+    /** Until the trouble's end, three in four of the normal load's tables get so many times as much. */
+    void floodMostTables(double times) {
+        List<TableName> flooded = IntStream.range(0, tables.size())
+                .filter(i -> i % 4 != 0)
+                .mapToObj(tables::get)
+                .toList();
+        figures.classify(flooded, Figures.Tables.SURGE);
+        steady.stream()
+                .filter(stream -> flooded.contains(stream.table()))
+                .forEach(stream -> stream.sendEvery(Duration.ofNanos((long) (1e9 / (times - 1))), Rig.END));
+    }
+
     /** Until the trouble's end, those jobs send as much as is acknowledged. */
     void saturate() {
         for (int i = 0; i < SATURATING_BATCHES; i++) {
