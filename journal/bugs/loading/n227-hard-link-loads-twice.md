@@ -7,3 +7,4 @@ Found by an independent model-run test of the clients. A folder with a `latest.c
 **Fix.** They are told apart by the file system's key. Two such names are refused, since a deduplicator also links files that are merely equal.
 
 **Test.** `test_two_hard_links_are_refused_unless_their_folders_tell_them_apart` in `test_load_choices.py`, which fails on 0.3.0.
+The finder's script does not expect a refusal, and now stops at it.
