@@ -87,8 +87,12 @@ def test_a_handler_of_rejected_rows_may_give_the_output_up(
     assert tw.transaction(table, "job").cursor is None
 
 
-def test_a_series_is_a_row_and_a_frame_is_rows_wherever_they_stand(tw: Client, table: str) -> None:
-    series = [row for _, row in pd.DataFrame({"id": [1, 2, 3, 4], "name": list("abcd")}).iterrows()]
+@pytest.mark.parametrize("labels", [pd.Index, pd.CategoricalIndex])
+def test_a_series_is_a_row_and_a_frame_is_rows_wherever_they_stand(tw: Client, table: str, labels: type) -> None:
+    series = [
+        row.set_axis(labels(row.index))
+        for _, row in pd.DataFrame({"id": [1, 2, 3, 4], "name": list("abcd")}).iterrows()
+    ]
     frame = pa.table({"id": [5], "name": ["e"]})
     rejected: list[object] = []
     with tw.transaction(table, "job", on_rejected=lambda row, _: rejected.append(row)) as out:
@@ -110,3 +114,17 @@ def test_a_handler_that_raises_stop_iteration_refuses_the_rows(tw: Client, table
 
     with pytest.raises(RuntimeError, match="StopIteration"):
         out.append(rows.to_reader() if as_reader else rows.to_pylist())
+
+
+def test_a_signal_that_raises_stop_iteration_drops_no_row(tw: Client, table: str) -> None:
+    whole = 0
+    for line in itertools.count():
+        out, struck = tw.transaction(table, "job"), True
+        with suppress(RuntimeError, StopIteration):
+            struck = with_signal(line, partial(next, iter(())), partial(out.append, iter([{"id": line}] * 3)))
+            out.commit()
+            whole += 1
+        if not struck:
+            break
+
+    assert tw.scan(table).count() == 3 * whole

@@ -103,7 +103,8 @@ def named_values(value: Any) -> Iterable[tuple[Any, Any]] | None:
     if isinstance(value, tuple) and hasattr(value, "_asdict"):
         return dict(value._asdict()).items()
     if hasattr(value, "index") and (pandas := if_imported("pandas")) and isinstance(value, pandas.Series):
-        return list(value.items()) if value.index.inferred_type == "string" else None
+        labels = getattr(value.index, "categories", value.index)
+        return list(value.items()) if labels.inferred_type == "string" else None
     return None
 
 

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import chain, groupby, islice
+from operator import itemgetter
 from typing import Any, NamedTuple, Self
 
 import pyarrow as pa
@@ -133,16 +134,16 @@ class PartWriter:
     def _fit(self, rows: Any) -> Iterator[pa.Table]:
         """What is not in memory yet, such as a reader or a generator, is read a little at a time.
 
-        It is a generator, since `map` would take a handler's StopIteration for the end of the rows.
+        All is done in generators, since `map` or `groupby` would take a handler's StopIteration for an end.
         """
         if hasattr(rows, "__arrow_c_stream__"):
             for piece in [rows] if _is_in_memory(rows) else _tables_of(rows):
                 yield self._fitter.fit(piece)
             return
-        are_dicts = isinstance(rows, list | tuple) and not any(map(_is_frame, rows))
+        are_dicts = isinstance(rows, list | tuple) and not any(_is_frame(each) for each in rows)
         if isinstance(rows, Iterable) and not isinstance(rows, Mapping | str | bytes) and not are_dicts:
-            for _, alike in groupby(rows, _is_frame):
-                yield from self._fit_each(Lookahead(alike, 2 * BATCH_BYTES))
+            for _, alike in groupby(((_is_frame(each), each) for each in rows), itemgetter(0)):
+                yield from self._fit_each(Lookahead((each for _, each in alike), 2 * BATCH_BYTES))
         else:
             yield self._fitter.fit(rows)
 
