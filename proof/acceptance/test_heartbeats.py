@@ -10,6 +10,7 @@ import pytest
 from conftest import running
 from frail import FrailCluster, StoreRequest, behave
 from harness import answers, wait_until
+from known import known, the_fault
 from test_buckets import TWO
 
 
@@ -46,13 +47,18 @@ def test_a_node_whose_heartbeat_is_refused_does_not_start(frail: FrailCluster) -
     assert "the store refuses this node's heartbeat" in frail.log()
 
 
-def test_a_stopped_nodes_late_heartbeats_do_not_make_a_bucket_look_like_a_copy(frail: FrailCluster) -> None:
+@pytest.mark.parametrize(
+    "status", [500, pytest.param(None, marks=known("a node cannot know that a write which succeeded will land again"))]
+)
+def test_a_stopped_nodes_late_heartbeats_do_not_make_a_bucket_look_like_a_copy(
+    frail: FrailCluster, status: int | None
+) -> None:
     held: list[StoreRequest] = []
 
     def hold(request: StoreRequest) -> int | None:
         if request.method == "PUT" and "/second/" in request.path and "/nodes/" in request.path:
             held.append(request)
-            return 500
+            return status
         return None
 
     def land_one_after_each_reading(request: StoreRequest) -> None:
@@ -72,6 +78,9 @@ def test_a_stopped_nodes_late_heartbeats_do_not_make_a_bucket_look_like_a_copy(f
     frail.proxy.ask_store(held.pop(0))
     frail.proxy.mischief = land_one_after_each_reading
 
-    frail.start_node(0)
+    node = frail.nodes[0] = frail.launch_node(0)
+    wait_until(lambda: node.poll() or answers(f"{frail.urls[0]}/readyz"), "a verdict")
 
-    assert "is a copy" not in frail.log()
+    with the_fault():
+        assert "is a copy" not in frail.log()
+    assert node.poll() is None

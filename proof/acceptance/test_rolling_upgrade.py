@@ -1,6 +1,9 @@
 """This release replaces 0.3 one node at a time, under the load of old and new clients."""
 
+from uuid import uuid4
+
 import pytest
+import tidewater
 
 from frail import FrailCluster, StoreRequest
 from harness import LAUNCHER, PATIENCE_S, ROOT, wait_until
@@ -27,10 +30,18 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.launcher = launcher
         frail.start_node(number, QUICKER)
 
+    def commit_a_part() -> None:
+        """Its record has more at the next level."""
+        with tidewater.connect(frail.urls[0]) as client:
+            table = client.create_table(f"parts.t{uuid4().hex}", {"id": "int64"}).name
+            with client.transaction(table, "job") as out:
+                out.commit(parts=[client.stage(table, [{"id": 1}])])
+
     frail.proxy.mischief = note
     frail.start_nodes(QUICKER)
     with steady_load(frail, release(FORMAT_3) if old_clients else ROOT) as load:
         replace(0, LAUNCHER)
+        commit_a_part()
         looks.clear()
         wait_until(lambda: len(looks) > 2 * 55, "both nodes to have looked at the level for longer than it waits")
         # The old node reads all that the new one has written.
@@ -40,8 +51,9 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
 
         frail.start_node(0, QUICKER)
         replace(1, LAUNCHER)
-        wait_until(lambda: 4 in versions, "a record of the next level")
-        assert "the cluster is now at level 4" in frail.log()
+        wait_until(lambda: "the cluster is now at level 4" in frail.log(), "the next level")
+        commit_a_part()
+        assert 4 in versions
         load.await_progress()
 
         frail.nodes[1].kill()

@@ -10,6 +10,6 @@
 
 **Test.** `WokenChildTest.norDoesOneWhoseOwnerWasPausedBetweenAMoveAndItsNextWrite`, whose case with a slow bucket failed first.
 
-**Cost.** If a log's first write after a move takes over a second, and the bucket that it left then goes down, the log waits for that bucket.
+**Cost.** If a log's first write after a move takes over a second, and the bucket that it left is down by then, the log waits for that bucket. At first the cost was wider: see [N275](n275-moved-log-waits-for-its-old-bucket.md).
 
 **Still open.** The same after a split, when late copies of the child's first claim and snapshot land too. That case of `WokenChildTest` is still expected to fail.

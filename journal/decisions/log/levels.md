@@ -35,3 +35,8 @@ in the node's existing tick, and the test passes. So that test depends on its hi
 
 A hook in the product would test the hook. `next-level.patch` instead adds a real record at level 4, the way that a developer would, and `test_next_level.py` compiles it and rolls a loaded cluster to it.
 `LevelTest` has the races, on simulated nodes that only say that they know level 4.
+
+## Level 4
+
+A new or restored cluster now starts at the newest level. Starting at 3 would have left its first minute without the fixes that need level 4, for the sake of old nodes that it cannot have.
+The made-up next release is gone, since `test_rolling_upgrade.py` now rolls a real 0.3 cluster to this one.

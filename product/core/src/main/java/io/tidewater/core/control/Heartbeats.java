@@ -17,10 +17,11 @@ import io.tidewater.store.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -44,7 +45,7 @@ final class Heartbeats {
     private final ClusterLevel level;
     private final Timing timing;
     private final AtomicLongArray beatsTaken;
-    private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
+    private final Queue<CompletableFuture<?>> underWay = new ConcurrentLinkedQueue<>();
     private long nextFurtherCopiesNanos;
 
     /** Until then a write that was given up may still land. */
@@ -91,8 +92,8 @@ final class Heartbeats {
                                 loop.nanoTime() + timing.deadNodeExpiry().toNanos();
                     }
                 });
+        underWay.removeIf(CompletableFuture::isDone);
         underWay.add(write);
-        write.whenComplete((_, _) -> underWay.remove(write));
         return write;
     }
 

@@ -59,7 +59,11 @@ final class RollbackDetector {
 
     private long anchoredNanos;
     private final long beganNanos;
+    private final boolean hasMoved;
     private @Nullable Long firstStoredNanos;
+
+    /** The link was there after the segment's first object was, so that object bears witness from now on. */
+    private volatile boolean linkSeen;
 
     /** The state ends with the segment's link. What lies before that was checked before the link counted. */
     RollbackDetector(Environment env, LogState state) {
@@ -67,6 +71,11 @@ final class RollbackDetector {
         this.shard = state.shard().name();
         this.endOfIncarnation =
                 Keys.ended(state.folder().numberAmong(env.store().buckets()), state.shard(), state.incarnation());
+        this.hasMoved = !state.chain()
+                .placeOf(state.position())
+                .segment()
+                .folderOf(shard)
+                .equals(state.folder());
         this.anchor = new Witness(state.position(), state.position() - 1, checkOfLink(state));
         this.beganNanos = env.loop().nanoTime();
         this.anchoredNanos = beganNanos;
@@ -77,6 +86,11 @@ final class RollbackDetector {
     void stored(LogObject object, byte[] bytes) {
         if (firstStoredNanos == null) {
             firstStoredNanos = env.loop().nanoTime();
+            if (hasMoved && hasStoodEmpty()) {
+                // Now, since the bucket that the log has left may be down by its next write. That meets any failure
+                // again.
+                var _ = anchor.check().apply(object.position());
+            }
         }
         int offset = bytes.length - Envelope.OVERHEAD_BYTES;
         byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
@@ -151,11 +165,16 @@ final class RollbackDetector {
                 return false;
             }
         });
-        return place.segment().folderOf(shard).equals(folder)
+        return !hasMoved
                 ? check
-                : end -> hasStoodEmpty()
-                        ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), check.apply(end))
+                : end -> hasStoodEmpty() && !linkSeen
+                        ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), noted(check.apply(end)))
                         : requireNoSuccessor(env.store(), folder, end);
+    }
+
+    private CompletableFuture<Void> noted(CompletableFuture<Void> reading) {
+        boolean afterFirst = firstStoredNanos != null;
+        return reading.thenRun(() -> linkSeen = afterFirst);
     }
 
     private boolean hasStoodEmpty() {

@@ -132,9 +132,9 @@ public final class ShardLog {
         this.segment = new SegmentWriter(env, state, new Progress());
         this.bucket = state.folder().numberAmong(env.store().buckets());
         this.retention = retention;
-        this.readableUntilMillis = state.writtenAtMillis()
-                + retention.toMillis()
-                + lagBehindStore(env.loop().wallMillis());
+        // After a hand-over the link's date is by another node's clock.
+        long now = env.loop().wallMillis();
+        this.readableUntilMillis = Math.min(state.writtenAtMillis(), now + lagBehindStore(now)) + retention.toMillis();
         this.promisedUntilMillis = readableUntilMillis;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();

@@ -77,13 +77,14 @@ final class S3Bucket implements Bucket {
     }
 
     @Override
+    @SuppressWarnings("NullAway") // Void has no other value.
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
         var put = new Put(key, bytes);
         List<String> earlier = versions.soFar(key);
         return read(host.sendPromptly(put::always, bytes), answer -> {
-            Void done = put.stored(answer);
+            put.stored(answer);
             versions.replace(key, earlier, answer);
-            return done;
+            return null;
         });
     }
 

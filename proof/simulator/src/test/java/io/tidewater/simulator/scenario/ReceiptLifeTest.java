@@ -8,6 +8,8 @@ import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -97,6 +99,23 @@ class ReceiptLifeTest {
         setClocks(Duration.ZERO);
         String version = checkpoint();
         story.restartOwner();
+        checkpoint();
+
+        story.pass(70);
+
+        assertThat(story.cluster.store().objects().keySet()).doesNotContain(version);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3650, 0", "0, -3650"})
+    void norDoesAHandOverBetweenClocksThatDiffer(int giversDays, int heirsDays) {
+        var giver = story.owner();
+        setClocks(Duration.ofDays(heirsDays));
+        giver.setClockError(Duration.ofDays(giversDays));
+        story.await(giver.stop());
+        story.open("after the hand-over");
+        setClocks(Duration.ZERO);
+        String version = checkpoint();
         checkpoint();
 
         story.pass(70);

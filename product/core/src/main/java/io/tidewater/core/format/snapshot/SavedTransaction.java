@@ -60,6 +60,9 @@ public record SavedTransaction(
     public record CommitDigest(int schemaId, long hash) {
         private static final int OF_PARTS = -1;
 
+        /** Of a commit that has only a cursor. */
+        public static final CommitDigest EMPTY = of(List.of(), null);
+
         public static CommitDigest of(List<Part> parts, @Nullable Long replaces) {
             return new CommitDigest(
                     OF_PARTS,

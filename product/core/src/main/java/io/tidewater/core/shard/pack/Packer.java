@@ -153,13 +153,21 @@ public final class Packer {
                         && (trimming != null
                                 || manifest.rowlessFrom() > snapshotPosition
                                 || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
-            // The object at a snapshot's position stays, so that must not be one with refused rows.
-            return hasRows || manifest.rowlessFrom() <= manifest.position()
-                    ? pack()
-                    : context.log().barrier(ShardLog.Pace.GATHER).thenCompose(_ -> pack());
+            return hasRows || trimming != null || manifest.rowlessFrom() <= snapshotPosition ? pack() : eraseRows();
         }
         dueNanos += due ? interval : 0;
         return due && mayBeUntrimmed ? finishTrim() : Futures.done();
+    }
+
+    /**
+     * The object at a snapshot's position stays, so that must not be one with refused rows. One more follows it, or an heir that has
+     * followed the log would have only the snapshot to check its state against, and would fetch that during the takeover.
+     */
+    private CompletableFuture<Void> eraseRows() {
+        CompletableFuture<?> rowless = manifest.rowlessFrom() <= manifest.position()
+                ? Futures.done()
+                : context.log().barrier(ShardLog.Pace.GATHER);
+        return rowless.thenCompose(_ -> Futures.allOf(pack(), context.log().barrier(ShardLog.Pace.GATHER)));
     }
 
     /** An earlier owner may have died between its snapshot and its trim, and an idle shard makes no other. */

@@ -41,7 +41,7 @@ public record CommitAttempt(
                 small.token(),
                 small.sequence(),
                 small.cursor(),
-                rows == null ? CommitDigest.of(List.of(), null) : new CommitDigest(small.schemaId(), rows.all()),
+                rows == null ? CommitDigest.EMPTY : new CommitDigest(small.schemaId(), rows.all()),
                 CommitContents.of(small),
                 rows != null && rows.endsInNulls());
     }
@@ -103,6 +103,9 @@ public record CommitAttempt(
 
     /** The same rows get other parts' ids on each run of a job, and rows that once needed no part may need one now. */
     private Likeness compareContents(CommitDigest first, SavedTransaction entry, FormerSchemas schemas) {
+        if (first.equals(CommitDigest.EMPTY)) {
+            return Likeness.OTHER;
+        }
         CommitContents stored = entry.contentsOf(number);
         if (contents == null) {
             return stored != null && stored.rows() == 0 ? Likeness.OTHER : Likeness.UNKNOWN;

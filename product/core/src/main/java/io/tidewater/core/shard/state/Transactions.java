@@ -188,8 +188,10 @@ public final class Transactions {
                         && atMillis - committers.getFirst().atMillis() > REMEMBERED_MILLIS)) {
             forgottenThrough = committers.removeFirst().number();
         }
+        // Contents need level 4, and an empty commit can be made at any level. Its digest says all.
         List<CommitContents> contents = committers.stream()
-                .filter(past -> past.digest().namesParts())
+                .filter(past ->
+                        past.digest().namesParts() && !past.digest().equals(SavedTransaction.CommitDigest.EMPTY))
                 .flatMap(past -> Stream.ofNullable(
                         past.token() == commit.token() ? commit.contents() : old.contentsOf(past.number())))
                 .toList();
