@@ -38,6 +38,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A shard and its node share nothing mutable](decisions/shard/leases.md)
 - [Listing a million tables without writing to their logs](decisions/shard/listing-without-writes.md)
 - [A pass over thousands of partitions](decisions/shard/many-partitions.md) What does a pass over thousands of partitions hold? (superseded)
+- [One rule for repeats](decisions/shard/one-rule-for-repeats.md)
 - [One scheduler, by deadline](decisions/shard/one-scheduler.md) What goes first?
 - [Overload that ends](decisions/shard/overload.md) Why did a node that fell behind stay behind? (superseded in part)
 - [Queue order in a burst](decisions/shard/queue-order.md) Which table goes first? (superseded)
@@ -105,6 +106,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Rows, Parquet and Iceberg
 
+- [Every commit is checked before it is published](decisions/lake/checking-commits.md) What keeps a defect in a writer of manifests from losing rows?
 - [Compaction copies large row groups](decisions/lake/copying-row-groups.md)
 - [Commits built in memory](decisions/lake/iceberg-commits.md) Why are commits built in memory?
 - [Large scans against Iceberg's own reader](decisions/lake/large-scans.md) Is a scan as quick as Iceberg's reader? (superseded in part)
@@ -119,7 +121,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
 - [Engines read without keys, by remote signing](decisions/readers/remote-signing.md)
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
-- [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md)
+- [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md) (superseded in part)
+- [A version is withheld from readers that would misread it](decisions/readers/withholding-versions.md) What does a stock reader get while older files are being rewritten?
 
 ### Clients
 
@@ -129,6 +132,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
 - [A stream that is behind joins its batches](decisions/clients/joined-backlogs.md)
+- [The Kafka sink seeks for itself, and checks each table's cursor](decisions/clients/kafka-cursors-decide.md)
 - [The Kafka Connect sink: a stream for each table and partition](decisions/clients/kafka-sink.md)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
@@ -142,6 +146,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Starting a command in 0.4 s on a JVM](decisions/loading/command-start-up.md) How does a JVM command start quickly?
 - [What a large load by the command line costs, and how it was cut](decisions/loading/cost-of-a-load.md)
 - [Inferring a table from a text file](decisions/loading/inferring-schemas.md) How are a text file's types chosen?
+- [One class guesses types, and pieces are joined by their evidence](decisions/loading/one-guess-of-types.md)
 - [What a file says outside its columns](decisions/loading/outside-the-columns.md) What does a file say outside its columns?
 - [Loading what pandas saves by default, without guessing](decisions/loading/what-pandas-saves.md)
 
@@ -158,6 +163,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Backups, restores and lost objects
 
+- [A restore owns its table until that is whole](decisions/repair/a-restore-owns-its-table.md)
 - [A trash list is either emptied or spared, by one put-if-absent](decisions/repair/a-trash-list-has-one-fate.md)
 - [A backup reads the logs as a standby does, and keeps tables](decisions/repair/backup-reads-the-logs.md)
 - [`accept-loss --restored` is gone, and which of its guards stay](decisions/repair/no-restore-in-place.md)
@@ -243,10 +249,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### The log, its fence and its format
 
 - [A split's child that had moved still waited for its old bucket](bugs/log/a-moved-child-waited-for-its-first-claim.md)
+- [Each snapshot took quadratic time in a shard's changes of owner](bugs/log/changes-of-owner-cost-quadratic-time.md)
 - [Nodes that were stopped one just after another left no sign of how long a log was](bugs/log/close-stops-forget-positions.md)
 - [Going back in the middle of a roll fenced live writers](bugs/log/going-back-fences-writers.md)
+- [K108: A node that slept through a wind-back took a silent bucket for a sound one](bugs/log/k108-silence-taken-for-consent.md)
 - [A full tablet's merges waited behind its rows](bugs/log/merges-behind-waiting-rows.md)
 - [N45: With one bucket down, a split shard in another could not change owner](bugs/log/n45-split-shard-needs-its-parents-bucket.md)
+- [N154: on MinIO, a half-sent log write holds up the takeover for 30 s (open)](bugs/log/n154-a-half-sent-write-locks-the-claim.md)
+- [N275: A quiet log that had moved hung when its old bucket died later](bugs/log/n275-moved-log-waits-for-its-old-bucket.md)
 - [`probes/0` was both an object and a folder](bugs/log/probe-hides-marks.md)
 - [Nodes ignored what release 0.1's heartbeats showed of a short log](bugs/log/short-log-unseen-at-the-upgrade.md)
 - [A split of a shard with over 1 GiB of rows in memory could not be finished](bugs/log/snapshot-over-a-gibibyte.md)
@@ -262,6 +272,20 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K12: a stale open fenced a live writer](bugs/shard/k12-stale-open-fences-live-writer.md)
 - [K20: a broken table that was still written to stopped the healthy ones](bugs/shard/k20-broken-table-fills-the-backlog.md)
 - [K31: an upload that lands very late is never deleted (open)](bugs/shard/k31-late-uploads-stay.md)
+- [A late copy of a staged batch let its part be committed again](bugs/shard/n106-a-part-was-committed-twice.md)
+- [After a column was added, a used handle's commit of other floats got 200](bugs/shard/n107-a-used-handle-dropped-floats.md)
+- [After columns changed, a stored commit was told that it was not stored](bugs/shard/n108-a-stored-commit-was-called-not-stored.md)
+- [A stored replacement, sent again from the shell, was told that it was not stored](bugs/shard/n109-a-repeated-replacement-conflicted.md)
+- [N111: Deleted rows stayed in the logs of a table's other tablets](bugs/shard/n111-deleted-rows-stay-in-other-logs.md)
+- [N112: A column that was dropped before its rows were merged stayed in the log](bugs/shard/n112-dropped-column-stays-in-the-log.md)
+- [N157: One log write under a fast clock stopped a shard's deletions for years](bugs/shard/n157-fast-clock-stops-deletion.md)
+- [N163: each change of owner reads every idle table's metadata](bugs/shard/n163-idle-tables-are-read.md)
+- [An empty batch at an outdated offset was acknowledged without its cursor](bugs/shard/n166-an-unsaved-cursor-was-acknowledged.md)
+- [New rows at a stream's used offsets were acknowledged and dropped](bugs/shard/n168-new-rows-at-used-offsets.md)
+- [Other rows under a part's used index were acknowledged and dropped](bugs/shard/n169-other-rows-at-a-parts-index.md)
+- [A used handle's commit got 200 if its further rows were all null](bugs/shard/n207-a-used-handle-dropped-rows-of-nulls.md)
+- [N271: A hand-over between nodes whose clocks differed held deletions up for that long](bugs/shard/n271-hand-over-between-clocks.md)
+- [N281: After a commit without rows, a node wrote level 4 into a cluster at level 3](bugs/shard/n281-empty-commit-writes-level-4.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
 - [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
@@ -291,6 +315,16 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N34: a shorter `retention` deleted receipts an hour early](bugs/table/n34-shorter-retention-deletes-receipts.md)
 - [N56: a second look-up of an unserved table waited 89 s](bugs/table/n56-look-ups-wait-twice.md)
 - [N58: The Java client could not connect by name while the common pool was busy](bugs/table/n58-look-ups-on-the-common-pool.md)
+- [A retention whose reply was lost was set again, after someone had turned it off](bugs/table/n104-a-retention-came-back.md)
+- [`apply-retention` replaced a retention that a table got while the command waited](bugs/table/n105-apply-retention-overwrote.md)
+- [N155: abandoned deletes with long filters worked on](bugs/table/n155-abandoned-deletes.md)
+- [A namespace's default retention passed over a column in other letter case](bugs/table/n159-default-retention-minded-case.md)
+- [N160: a replacement failed as `internal` after its column was renamed or dropped](bugs/table/n160-replacing-after-a-rename.md)
+- [N162: `rows_replaced` gave fewer than 32 filters](bugs/table/n162-too-few-filters.md)
+- [N203: an empty first replacement got a follower `rows_replaced`](bugs/table/n203-empty-first-replacement.md)
+- [N204: a clock that was over a week wrong ended the deletes under way](bugs/table/n204-wrong-clock-ended-deletes.md)
+- [Dropping `"city "` beside `city` stopped every open writer (N205)](bugs/table/n205-name-with-a-blank.md)
+- [N209: look-ups succeeded while another tablet's merge could not be published](bugs/table/n209-look-ups-passed-over-other-tablets.md)
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [A rename ended a table's expiry until its next look](bugs/table/rename-ends-an-expiry.md)
@@ -312,9 +346,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K21: at three quarters of capacity, shards went on splitting and moving](bugs/control/k21-placement-does-not-rest.md)
 - [K17 and K22: does trouble end when its cause does?](bugs/control/k22-does-overload-end.md)
 - [K23: stalls with no fault on were not reproduced](bugs/control/k23-unexplained-stalls.md)
+- [K144: a trial's zeros stayed in a table's folder](bugs/control/k144-a-trial-was-left-behind.md)
 - [A node that could send nothing took the sound node out with it](bugs/control/mute-peer-outvotes-a-sound-node.md)
 - [N1: Two clusters became one when a node of one took an address of the other](bugs/control/n1-stranger-at-a-reused-address.md)
 - [N2: A node on a copy of the bucket joined the live cluster](bugs/control/n2-copy-joins-the-original.md)
+- [N152: Late heartbeats made a starting node call a sound bucket a copy](bugs/control/n152-late-heartbeats-make-a-copy.md)
+- [N272: Heartbeats that land twice can still make a starting node call a bucket a copy](bugs/control/n272-repeated-heartbeats-make-a-copy.md)
 - [A node started with a key or a name by which nobody could connect](bugs/control/node-starts-unreachable.md)
 - [Sound shards waited 30 s behind a claim that the store refused](bugs/control/rescue-waits-for-a-refused-claim.md)
 - [After K21's fix, a node that came back to a busy cluster got no shard](bugs/control/returning-node-gets-nothing.md)
@@ -329,6 +366,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [`bucket add` took a prefix inside the cluster's own](bugs/store/bucket-inside-a-bucket.md)
 - [K28: the key of TLS session tickets never changed, and commands mapped their cache at a fixed address](bugs/store/k28-lasting-keys-and-addresses.md)
+- [K110: a store whose put-if-absent fails only while it is degraded (open)](bugs/store/k110-put-if-absent-fails-when-degraded.md)
 - [A lost `buckets/N` was not named, and `status TABLE` named another table's file](bugs/store/lost-bucket-record-unnamed.md)
 - [N5: a typo in the second bucket's URL was accepted, and served as empty](bugs/store/n5-wrong-second-bucket.md)
 - [N7: a missing `cluster` object was made anew, and tables vanished](bugs/store/n7-missing-cluster-object.md)
@@ -338,6 +376,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N47: With the first bucket down, a silent owner was never replaced](bugs/store/n47-silent-owner-with-first-bucket-down.md)
 - [N48: after a restart, a node wrote to an added bucket that it could not use](bugs/store/n48-restart-uses-untried-bucket.md)
 - [N49, K18: a transfer over a slow link was cut off and begun again for ever](bugs/store/n49-slow-transfers-start-again.md)
+- [N151: With one bucket over its quota, no node could start](bugs/store/n151-no-start-with-a-full-bucket.md)
+- [N156: Heartbeats piled up in a versioned bucket, and at its limit a restart split the cluster](bugs/store/n156-versioned-heartbeats-pile-up.md)
+- [N158: A node whose clock was a few minutes slow signed URLs that had expired](bugs/store/n158-slow-clock-signs-expired-urls.md)
 - [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](bugs/store/node-on-one-copied-bucket.md)
 - [A node that was refused only listings was handed shards that it could not open](bugs/store/node-that-may-not-list.md)
 - [A pod's token was posted to the store](bugs/store/pod-token-sent-to-the-store.md)
@@ -360,6 +401,15 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N41: scans of one small, sparse batch ran a node out of memory](bugs/lake/n41-scans-of-sparse-rows.md)
 - [N51: a batch that left out a very wide list was never acknowledged](bugs/lake/n51-wide-lists-that-are-left-out.md)
 - [N75: A scan that outlived its version was told `no_such_table`](bugs/lake/n75-outlived-scan.md)
+- [N101: widening a column dropped whole files of a table that 0.1 wrote](bugs/lake/n101-widening-dropped-files.md)
+- [N102: replacing a quarter of a million files broke the table](bugs/lake/n102-large-replacement.md)
+- [N149: sorting very large rows ran each owner out of memory](bugs/lake/n149-sorting-large-rows.md)
+- [N150: very long partition values ran the owner out of memory](bugs/lake/n150-long-partition-values.md)
+- [N161: a delete in a null partition of 0.1 failed as `internal`](bugs/lake/n161-delete-in-a-null-partition.md)
+- [N167: a filter rounded its literal to the nearest float](bugs/lake/n167-float-literals.md)
+- [N201: a file that was missing during a rewrite was never rewritten](bugs/lake/n201-a-file-that-is-put-back.md)
+- [N202: fields added inside a very long list make its row unreadable](bugs/lake/n202-fields-added-inside-a-long-list.md)
+- [N206: a damaged page header gave wrong values](bugs/lake/n206-damaged-page-header.md)
 - [A scan of 300 rows waited 18 s behind other readers, if its table had a list](bugs/lake/small-scans-wait-for-tables-with-lists.md)
 
 ### Stock readers
@@ -373,6 +423,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K10: stock readers give wrong rows with no error](bugs/readers/k10-stock-readers-wrong-rows.md)
 - [K29: readers missed files in other buckets and at other endpoints](bugs/readers/k29-tables-in-several-places.md)
 - [K30: PyIceberg and Polars failed on legal tables](bugs/readers/k30-stock-readers-fail-loudly.md)
+- [K114 and K164: a timer decided whether a stock reader got right rows](bugs/readers/k114-a-timer-decided.md)
+- [K115: files that 0.2 left without a struct's fields counted as sound](bugs/readers/k115-narrow-files-of-0.2.md)
 - [Four more filters on which stock readers fail](bugs/readers/more-filters-that-readers-refuse.md)
 - [N27: Spark's incremental scan left out a whole commit](bugs/readers/n27-incremental-scan-skips-a-commit.md)
 - [N28: Spark's `min` and `max` of a wide decimal were values that no row held](bugs/readers/n28-min-and-max-from-bounds.md)
@@ -384,6 +436,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N53: the Spark follower failed for good one `history` after its first run](bugs/readers/n53-spark-follower-dies.md)
 - [N54: the Spark follower stuck on a table that commits seldom](bugs/readers/n54-follower-stuck-on-a-quiet-table.md)
 - [N65: Polars fails on filters on some fields of structs](bugs/readers/n65-polars-struct-filters.md)
+- [N147: PyIceberg filters an earlier snapshot by the present columns](bugs/readers/n147-time-travel-by-a-reused-name.md)
+- [N148: Polars panicked after a list or map was added](bugs/readers/n148-snapshot-without-the-new-list.md)
 - [PyIceberg's `not like` skips a truncated partition](bugs/readers/not-like-skips-a-truncated-partition.md)
 - [Spark and PyIceberg gave the rows of a null partition for `!=`](bugs/readers/null-partition-is-unequal.md)
 - [Two fixes overlooked that release 0.1 listed required fields in optional structs](bugs/readers/required-fields-of-release-01.md)
@@ -418,6 +472,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The Java client's exit check blocked a hook's join, and halted a hook in its catch](bugs/clients/java-hooks-joined-and-halted.md) (superseded)
 - [K6: Queued batches were dropped without a word when a client or its process ended](bugs/clients/k6-writers-left-open.md)
 - [K11: some values were treated differently by the way in](bugs/clients/k11-values-by-way-in.md)
+- [K103: The Kafka sink skipped records that reused offsets after an unclean leader election](bugs/clients/k103-kafka-unclean-election.md)
+- [K106: A Spark query whose checkpoint folder was deleted stored its input again](bugs/clients/k106-spark-deleted-folder.md)
+- [An append to a closed writer in an asynchronous stage was lost with exit 0 (K111)](bugs/clients/k111-refusal-in-a-stage.md)
+- [Exits with 0 that no library can prevent (K112, K113; open)](bugs/clients/k112-k113-losses-that-no-library-sees.md)
+- [A client ran unwarned in a JVM that can lose a local variable (K117)](bugs/clients/k117-unwarned-jvm.md)
+- [K130: a call that a live node lost waited for ever](bugs/clients/k130-a-lost-call-waits-for-ever.md)
+- [A shutdown hook that appended under a callback's lock stalled, and exited 1 (K140)](bugs/clients/k140-hook-under-a-stages-lock.md)
+- [K153: Spark's `once` inside `foreachBatch` used up a table's names](bugs/clients/k153-spark-once-in-epochs.md)
 - [N14: After a signal interrupted Python's `append`, `flush()` returned early](bugs/clients/n14-flush-after-an-interrupted-append.md)
 - [N23: A pandas Series of dicts stored 12:30 as midnight](bugs/clients/n23-series-of-dicts.md)
 - [N24: With `on_rejected`, a Polars frame with an unknown column was set aside whole](bugs/clients/n24-polars-frame-set-aside-whole.md)
@@ -436,6 +498,37 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N72: A resumed scan of a wide table gave rows twice, with a clean end](bugs/clients/n72-resumed-scan-goes-back.md)
 - [N73: Peeking at a Java scan made `readAll()` skip a batch](bugs/clients/n73-peek-skips-a-batch.md)
 - [N74: A scan that carried on succeeded with the rows of a new table of the same name](bugs/clients/n74-scan-moves-to-a-new-table.md)
+- [N113: With a transform that renames topics, a rebalance made the Kafka sink skip records](bugs/clients/n113-kafka-stale-retry.md)
+- [N114: After a rebalance, the Kafka sink committed offsets of records that it had not stored](bugs/clients/n114-kafka-stale-offsets.md)
+- [N115: After a restore, the Kafka sink left a hole that no reset could fill](bugs/clients/n115-kafka-hole-after-a-restore.md)
+- [N116: On Flink 1.20.2, a bounded job finished without the rows that followed a savepoint](bugs/clients/n116-flink-drops-the-end.md)
+- [N117: After one Flink run with `allow-rewind`, an older savepoint doubled rows without it](bugs/clients/n117-flink-rewind-guard.md)
+- [N118: After a column was dropped and added again, Flink stored new rows with null in it](bugs/clients/n118-flink-readded-column.md)
+- [N119: The Kafka sink stored JSON's Base64 undecoded, and long numbers with other digits](bugs/clients/n119-kafka-json-values.md)
+- [N120 and N221: After a drop or a rename, the Kafka sink refused good records](bugs/clients/n120-n221-kafka-former-names.md)
+- [N121: With Spark's Kryo serializer, every write failed](bugs/clients/n121-spark-kryo.md)
+- [N122: On Flink 1.20.0, the sink failed at its first commit](bugs/clients/n122-flink-1-20-0.md)
+- [N123: A Python transaction that was abandoned during `append` committed its cursor without its rows](bugs/clients/n123-abandoned-transaction-commits.md)
+- [N124: A transaction took rows that were pandas Series apart](bugs/clients/n124-series-rows-in-a-transaction.md)
+- [A shell job's commit went by the newest column names (N125)](bugs/clients/n125-shell-commit-forgets-its-names.md)
+- [A shell follower that obeyed `rows_replaced` counted a day twice (N127)](bugs/clients/n127-follower-misses-a-replacement.md)
+- [A new Java writer stored a `RowBatch` by the names of before its opening (N128)](bugs/clients/n128-batch-in-a-former-schema.md)
+- [The Java batch that brought a column lost the digits of a widened one (N130)](bugs/clients/n130-gained-column-rounds-earlier-rows.md)
+- [Python typed a gained column by the first rows of an append (N131)](bugs/clients/n131-type-from-the-first-rows.md)
+- [N135: A backlog of a million nearly empty rows hung a Python stream](bugs/clients/n135-stranded-batches.md)
+- [N222: Two Kafka records whose new fields clashed took 500 good ones with them](bugs/clients/n222-kafka-clashing-fields.md)
+- [N223: One Kafka record with a field `user.id` beside a struct `user` failed the task for good](bugs/clients/n223-kafka-dotted-field.md)
+- [N224: An `on_rejected` that raised `StopIteration` made a transaction commit without its rows](bugs/clients/n224-stop-iteration-ends-an-append.md)
+- [N226: One Spark write stored one column in two](bugs/clients/n226-spark-split-write.md)
+- [A named range index was dropped by a table that gains columns (N228)](bugs/clients/n228-range-index-is-not-gained.md)
+- [N231: With the manual's settings, records of aborted Kafka transactions became rows](bugs/clients/n231-kafka-aborted-records.md)
+- [One row with clashing fields had every row with a new column set aside (N232)](bugs/clients/n232-one-clash-sets-all-aside.md)
+- [N233: A running Flink job failed for good when a column was renamed](bugs/clients/n233-engines-and-renames.md)
+- [N234: A Kafka task that started while its brokers were away stayed failed](bugs/clients/n234-kafka-brokers-away.md)
+- [Arrow's `00501` became 501 in Python and over HTTP (N235)](bugs/clients/n235-arrow-text-loses-its-zeros.md)
+- [N261: A Python client got `bad_request` if its token arrived while it dialled](bugs/clients/n261-dial-as-a-token-arrives.md)
+- [N273: A signal handler's `StopIteration` made a transaction drop one row](bugs/clients/n273-stop-iteration-drops-a-row.md)
+- [N274: A Series row with categorical labels was still taken apart](bugs/clients/n274-series-with-categorical-labels.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -452,10 +545,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A relay gave an owner up for good](bugs/clients/relay-gave-an-owner-up-for-good.md)
 - [A `MultiDict` kept only the last value of a repeated key](bugs/clients/repeated-keys-in-a-mapping.md)
 - [A Java job that timed out and resumed was told that its rows might be lost](bugs/clients/resume-after-a-deadline.md)
+- [A small frame put sparse times into a `long`](bugs/clients/small-frame-of-sparse-times.md)
 - [A PySpark job that left its stream open succeeded without its rows](bugs/clients/spark-task-drops-its-rows.md)
 - [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](bugs/clients/stages-that-hid-a-failure.md) (superseded)
 - [A stranger with other tokens, at a dead node's address, ended open writers](bugs/clients/strangers-401-ends-writers.md)
 - [The Kafka sink's cursor passed a record that had stopped the task](bugs/clients/the-sink-passed-a-record-that-stopped-it.md)
+- [Python would misread lists if a file's columns came in unequal chunks](bugs/clients/unequal-chunks-shift-lists.md)
 - [A wait for the first exception made a job exit 0 without its rows](bugs/clients/wait-hides-a-failed-stream.md)
 - [X7: a Python job that called `exec` lost its queued rows](bugs/clients/x7-exec-dropped-queued-rows.md)
 
@@ -467,6 +562,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Ctrl-C on a pipeline stored half a line of CSV as a row](bugs/loading/ctrl-c-stores-half-a-line.md)
 - [`00501` became 501, since Parquet's null type was read as its storage](bugs/loading/declared-types-misread.md)
 - [A data set's description had Parquet files refused as an Iceberg table's](bugs/loading/description-taken-for-iceberg.md)
+- [`transaction commit --replace` with an empty file removed the day](bugs/loading/empty-input-empties-a-day.md)
 - [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](bugs/loading/escaped-dots-went-too-far.md)
 - [PyIceberg's `in` missed a file in which a float column was all zeros](bugs/loading/file-of-zeros.md)
 - [A folder's name replaced a file's own nulls, even from above the working folder](bugs/loading/folder-replaces-nulls.md)
@@ -489,10 +585,19 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N44: `append` ran out of memory on a Parquet file whose large values lay together](bugs/loading/n44-parquet-clustered-values-oom.md)
 - [N68: two stray quotes in a TSV swallowed the rows between them](bugs/loading/n68-tsv-quotes-swallow-rows.md)
 - [N71: SIGTERM ended a piped load with rows stored and nothing said](bugs/loading/n71-piped-load-stops-in-silence.md)
+- [A file and its gzipped copy were both loaded (N126)](bugs/loading/n126-gzipped-copy-loads-twice.md)
+- [A folder under a column's former name loaded nulls (N129)](bugs/loading/n129-folder-of-a-renamed-column.md)
+- [A load of several files gained a `double`, and rounded ids (N132)](bugs/loading/n132-gained-column-rounds-ids.md)
+- [A column from a JSON file rounded exact amounts (N133)](bugs/loading/n133-gained-json-column-rounds-amounts.md)
+- [One file without values made a gained column a `string` (N134)](bugs/loading/n134-empty-part-makes-text.md)
+- [Two hard links to one file were both loaded (N227)](bugs/loading/n227-hard-link-loads-twice.md)
+- [pandas' default JSON gained a struct with a field for each row (N229)](bugs/loading/n229-pandas-json-gains-structs.md)
+- [A row whose only values were `{}` got 200 and was not stored (N230)](bugs/loading/n230-empty-object-stores-nothing.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
 - [Five ways in which unusual files changed values, with exit 0](bugs/loading/text-files-change-values.md)
+- [A column of an unknown type was loaded as bare bytes](bugs/loading/unknown-types-as-bare-bytes.md)
 - [X9: loads left out rows of empty cells and hidden names without a word](bugs/loading/x9-rows-left-out-in-silence.md)
 
 ### The node's port, threads and monitoring
@@ -516,6 +621,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K26: idle connections' stream bindings filled a node's heap](bugs/server/k26-bindings-fill-the-heap.md)
 - [K27: a client that pinged held its credit for good, and starved every table](bugs/server/k27-credit-held-by-pings.md)
 - [K32: a WebSocket that broke the rules was closed without a word, and text was ignored](bugs/server/k32-websocket-closed-without-a-word.md)
+- [A node that froze between two tries could store a post twice](bugs/server/k105-a-frozen-node-posted-twice.md)
+- [K155: a node took an expired certificate, and half a tokens file](bugs/server/k155-expired-certificates-and-half-written-tokens.md)
 - [A long sweep was reported as stalled](bugs/server/long-sweep-looks-stalled.md)
 - [A bucket that no node could use went unreported](bugs/server/lost-bucket-looks-healthy.md)
 - [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](bugs/server/misfit-node-looks-healthy.md)
@@ -526,6 +633,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N52: creating a deep, wide table had its node counted as dead](bugs/server/n52-deep-schema-stalls-the-node.md)
 - [N59: a large call frame was overtaken by the frames behind it](bugs/server/n59-socket-calls-out-of-order.md)
 - [N63: one call with cut-off Base64 failed its whole request](bugs/server/n63-bad-base64.md)
+- [N103: The disk cache served another pack's rows](bugs/server/n103-cache-serves-another-pack.md)
+- [N110: A removed token kept the requests that it had begun](bugs/server/n110-removed-token-keeps-its-requests.md)
+- [N153: A node that started on a hung disk hung too](bugs/server/n153-no-start-on-a-hung-disk.md)
+- [One wrong `Date` from the store made a post's key expire at once](bugs/server/n171-a-wrong-date-expired-keys.md)
+- [Every post failed on a table with a large field id (N208)](bugs/server/n208-large-field-ids-fail-posts.md)
+- [Commits, parts and appends over HTTP took an Arrow stream that was cut short (N225)](bugs/server/n225-cut-arrow-stream-commits.md)
+- [N247: A bad `tls-ca` file was said to be ignored, but made a node refuse clients](bugs/server/n247-bad-ca-file-refuses-clients.md)
+- [N248: With a `url-life` of over seven days, the store refused every signed URL](bugs/server/n248-long-url-life.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [Posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
@@ -545,6 +660,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A restored table told a true repeat to take a new key](bugs/repair/a-restored-tables-repeated-post.md)
 - [A cluster that was wound back replaced its own backup](bugs/repair/a-wound-back-cluster-replaced-its-backup.md)
 - [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
+- [`accept-loss` named no job that was ahead of its input](bugs/repair/accept-loss-named-no-jobs.md)
 - [An old node's deletion could follow an accepted loss](bugs/repair/an-old-node-deletes-without-a-fate.md)
 - [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](bugs/repair/bar-passes-for-own-object.md)
 - [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md) (superseded)
@@ -556,6 +672,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K4: after `accept-loss` a writer that resumed as told stored rows twice](bugs/repair/k4-rows-that-offsets-forgot.md)
 - [K5: trash that a lost part of a log had filed deleted files in use](bugs/repair/k5-trash-of-a-lost-part.md)
 - [K7: a backup that was copied while nodes ran left every table unreadable, and was called healthy](bugs/repair/k7-torn-backups.md)
+- [A restored table refused true repeats of posts](bugs/repair/k118-repeats-after-a-table-restore.md)
+- [A backup that its logs outran never ended](bugs/repair/k141-a-backup-that-never-ended.md)
+- [`accept-loss` did not replace a damaged old claim](bugs/repair/k143-damaged-old-claim.md)
 - [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](bugs/repair/killed-restore-finished-plainly.md) (superseded)
 - [Late copies of requests undid an accepted loss](bugs/repair/late-copies-undid-an-accepted-loss.md)
 - [A paused node's snapshot could land beyond a restored log](bugs/repair/late-snapshot-beyond-the-leap.md)
@@ -569,6 +688,29 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N9: `accept-loss` deleted two sound shards over one lost object of their parent](bugs/repair/n9-children-of-a-damaged-parent.md)
 - [N10: `accept-loss` fenced nobody, so an overlooked node lost rows in every shard](bugs/repair/n10-accept-loss-fenced-nobody.md)
 - [N11: a split shard's lost snapshot was not named, and `accept-loss` deleted its log and crashed](bugs/repair/n11-lost-snapshot-of-a-child.md)
+- [A repeated restore reported an old result as new](bugs/repair/n136-second-restore-copied-nothing.md)
+- [A table restore that was run again kept another backup's cursors](bugs/repair/n137-rerun-kept-another-backups-cursors.md)
+- [After `accept-loss`, a backup deleted the only copy of the lost rows](bugs/repair/n138-backup-after-accept-loss.md)
+- [A shortened log brought back a retention that had been turned off](bugs/repair/n139-old-retention-came-back.md)
+- [After `accept-loss`, receipts had other columns than scans](bugs/repair/n140-old-columns-in-receipts.md)
+- [A backup that ended during `restore --table` made it call the backup damaged](bugs/repair/n141-table-restore-overtaken.md)
+- [A restore printed the start of a table that 0.2 wrote last as its position](bugs/repair/n142-restored-position-of-an-old-table.md)
+- [After `restore --table`, writers brought back dropped and renamed columns](bugs/repair/n143-restored-table-forgot-former-names.md)
+- [`restore --table` refused a table's own partitioning](bugs/repair/n144-restore-refused-own-partitioning.md)
+- [`restore --table` filled someone's empty table](bugs/repair/n145-restore-took-over-an-empty-table.md)
+- [A restore that fell back to an earlier version exited with 0](bugs/repair/n146-restore-hid-a-lost-version.md)
+- [A backup exited with 0 though one of its copies was damaged](bugs/repair/n164-backup-keeps-a-damaged-copy.md)
+- [A backup deleted its copy of a staged part that the cluster had lost](bugs/repair/n165-backup-left-out-a-staged-part.md)
+- [`verify` called a half-restored table sound](bugs/repair/n170-verify-missed-a-killed-restore.md)
+- [After `accept-loss`, a staging task stored its values in another column](bugs/repair/n241-schema-numbers-after-a-loss.md)
+- [A second `accept-loss` did not name the holes that a killed one had found](bugs/repair/n242-rerun-hid-holes.md)
+- [After a killed `accept-loss`, `verify` failed for good](bugs/repair/n243-killed-accept-loss-left-damage.md)
+- [`accept-loss` wound back a sound shard](bugs/repair/n244-sound-shard-blamed.md)
+- [`accept-loss` called a whole table gone](bugs/repair/n245-live-table-called-gone.md)
+- [A restore that a backup overtook dropped a staged part](bugs/repair/n246-overtaken-restore-dropped-parts.md)
+- [A backup of a busy table of many tablets runs out of memory](bugs/repair/n249-backup-of-many-tablets.md)
+- [A restore took added buckets in the wrong order](bugs/repair/n250-swapped-buckets.md)
+- [A restore that was resumed much later made its staged parts expire](bugs/repair/n251-resumed-restore-expired-parts.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)
