@@ -68,7 +68,7 @@ def test_drawn_changes_outlive_killed_nodes_and_a_restore(frail: FrailCluster) -
         position = tw.checkpoint(ORDERS).position
         for victim, interrupted in enumerate([shop.delete, shop.replace]):
             for change in shop.dice.choices(
-                [shop.append, shop.checkpoint, shop.delete, shop.replace], [3, 1, 1, 1], k=12
+                [shop.append, shop.checkpoint, shop.delete, shop.replace], [3, 1, 1, 1], k=20
             ):
                 change()
                 assert ids(tw.scan(ORDERS).to_arrow()) == sorted(shop.days)

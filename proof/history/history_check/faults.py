@@ -42,7 +42,17 @@ QUICK = [
     "false successes",
 ]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
-AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
+AFTER_A_CALM = [
+    "stutter and kill",
+    "outrun the heirs",
+    "old disk",
+    "stutter",
+    "freeze",
+    "torn disk",
+    "cut",
+    "stop",
+    "kill",
+]
 ONLY_BY_NAME = ["double the placer", "freeze a mover", "kill a mover"]
 AT_THE_PLACER = " the placer"
 NOT_FOR_OLD_BUILDS = {"false successes", "stranger", "copy", "clock ahead", "clock behind", "other settings"}
