@@ -146,7 +146,7 @@ final class SampleWriter implements AutoCloseable {
         call(new Call.OpenStream(table, id, 0, "loader", "new", 0));
         call(batch(id, open, 0, 2, 0, Sample.cursor("loader", open.nextOffset())));
         call(batch(id, open, 0, 1, 0, "overtaken"));
-        call(batch(id, open, -5, 3, 1, "repeated"));
+        refused(batch(id, open, -5, 3, 1, "repeated"), ErrorCode.COMMIT_FORGOTTEN);
         refused(batch(id, open, -1, 3, 1, "different"), ErrorCode.OFFSET_OVERLAP);
         refused(batch(id, open, -1, 4, 2, "overlapping"), ErrorCode.OFFSET_OVERLAP);
         refused(batch(id, open, 1, 5, 1, "early"), ErrorCode.OFFSET_GAP);
