@@ -17,12 +17,12 @@ public record StagedBatch(
         String listKey,
         long rows,
         long stagedAtMillis,
-        @Since(4) @Nullable Digest digest) {
+        @Since(4) @Nullable StagedDigest digest) {
     /** The hash of all its rows, as they were read in that schema. */
-    public record Digest(int schemaId, long hash) {
-        public static @Nullable Digest of(LogRecord.Append batch) {
+    public record StagedDigest(int schemaId, long hash) {
+        public static @Nullable StagedDigest of(LogRecord.Append batch) {
             SavedDigest rows = batch.digest();
-            return rows == null ? null : new Digest(batch.schemaId(), rows.all());
+            return rows == null ? null : new StagedDigest(batch.schemaId(), rows.all());
         }
     }
 

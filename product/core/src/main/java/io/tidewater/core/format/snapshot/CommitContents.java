@@ -57,7 +57,7 @@ public record CommitContents(long number, long named, long rows, long cuts, int 
         return new CommitContents(number, CommitDigest.of(others, replaces).hash(), rows, cuts, newest, hash);
     }
 
-    private static StagedBatch.Digest digestOf(StagedBatch batch) {
+    private static StagedBatch.StagedDigest digestOf(StagedBatch batch) {
         return Objects.requireNonNull(batch.digest());
     }
 

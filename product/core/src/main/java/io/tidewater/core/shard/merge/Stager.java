@@ -132,7 +132,7 @@ public final class Stager {
                                                 batch.rows(),
                                                 context.commitTimeMillis(),
                                                 context.env().level().current() >= 4
-                                                        ? StagedBatch.Digest.of(batch)
+                                                        ? StagedBatch.StagedDigest.of(batch)
                                                         : null);
                                         return context.log()
                                                 .submit(

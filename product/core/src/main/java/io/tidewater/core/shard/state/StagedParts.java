@@ -6,7 +6,7 @@ import io.tidewater.api.transaction.Part;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.StagedBatch;
-import io.tidewater.core.format.record.StagedBatch.Digest;
+import io.tidewater.core.format.record.StagedBatch.StagedDigest;
 import io.tidewater.core.format.snapshot.SavedTablet.CommittedBatch;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -98,20 +98,21 @@ public final class StagedParts {
 
     OptionalInt schemaOfFirstCopy(String part, int index) {
         StagedBatch first = batches.get(new Place(part, index));
-        Digest digest = first == null ? null : first.digest();
+        StagedDigest digest = first == null ? null : first.digest();
         return digest == null ? OptionalInt.empty() : OptionalInt.of(digest.schemaId());
     }
 
     /** What a batch comes to if its place in its part is taken. Otherwise it may be staged. */
     public Optional<Outcome> settled(LogRecord.Append batch, FormerSchemas schemas) {
-        return settled(new Place(batch.stream(), (int) batch.sequence()), batch.rows(), Digest.of(batch), schemas);
+        return settled(
+                new Place(batch.stream(), (int) batch.sequence()), batch.rows(), StagedDigest.of(batch), schemas);
     }
 
     Optional<Outcome> settled(StagedBatch batch, FormerSchemas schemas) {
         return settled(Place.of(batch), batch.rows(), batch.digest(), schemas);
     }
 
-    private Optional<Outcome> settled(Place place, long rows, @Nullable Digest sent, FormerSchemas schemas) {
+    private Optional<Outcome> settled(Place place, long rows, @Nullable StagedDigest sent, FormerSchemas schemas) {
         StagedBatch first = batches.get(place);
         if (first == null) {
             return Optional.ofNullable(committed.get(place.fingerprint()))
@@ -123,7 +124,7 @@ public final class StagedParts {
                                             "part " + place.part()
                                                     + " is committed already, and may have had other rows than these. Nothing more was staged. Give each part a new id"));
         }
-        Digest stored = first.digest();
+        StagedDigest stored = first.digest();
         Likeness likeness = rows != first.rows()
                 ? Likeness.OTHER
                 : sent == null || stored == null
@@ -141,7 +142,7 @@ public final class StagedParts {
     /** Only a batch with a digest shows that the cluster is at level 4, and so may be remembered. */
     void commit(StagedBatch batch, long atMillis, long ration) {
         remove(batch);
-        Digest digest = batch.digest();
+        StagedDigest digest = batch.digest();
         if (digest != null) {
             remember(new CommittedBatch(
                     Place.of(batch).fingerprint(), BatchDigest.chain(digest.hash(), batch.rows()), atMillis));

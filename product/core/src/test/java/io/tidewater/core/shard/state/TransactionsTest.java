@@ -186,7 +186,7 @@ class TransactionsTest {
 
     private boolean isStagedAgainAfterManyCommitsAnd(Duration delay) {
         List<StagedBatch> batches = IntStream.range(0, 100)
-                .mapToObj(n -> new StagedBatch("part" + n, 0, 0, "list" + n, 5, 0, new StagedBatch.Digest(0, n)))
+                .mapToObj(n -> new StagedBatch("part" + n, 0, 0, "list" + n, 5, 0, new StagedBatch.StagedDigest(0, n)))
                 .toList();
         for (int n = 0; n < batches.size(); n++) {
             log(new LogRecord.Staged(HOME, batches.get(n), n + 1, 40));
@@ -265,7 +265,7 @@ class TransactionsTest {
     }
 
     private static StagedBatch batch(int index, String listKey) {
-        return new StagedBatch("part", index, 0, listKey, 5, 0, new StagedBatch.Digest(0, 7));
+        return new StagedBatch("part", index, 0, listKey, 5, 0, new StagedBatch.StagedDigest(0, 7));
     }
 
     private void hold(long token) {
