@@ -6,6 +6,6 @@
 
 **Cause.** `groupby` called a Python function for each item. The exception lost that item, and passed for the end of a group. It is [N224](n224-stop-iteration-ends-an-append.md)'s mistake, made again beside its fix.
 
-**Fix.** The function is called in a generator, which costs two more steps for each row of an iterator.
+**Fix.** The function is called in a generator, which costs two more steps for each row of an iterator. That was not enough: see [N331](n331-generators-do-not-guard-every-jump.md).
 
 **Test.** `test_a_signal_that_raises_stop_iteration_drops_no_row` raises at every line, and failed first.

@@ -26,8 +26,13 @@ class Lookahead:
         self._most_bytes = most_bytes
 
     def __iter__(self) -> Iterator[Any]:
-        """It is a generator, since a signal handler's StopIteration in a `__next__` would pass for the end."""
-        while (row := self._read.popleft() if self._read else next(self._unread, _END)) is not _END:
+        """It is a generator, since a signal handler's StopIteration in a `__next__` would pass for the end.
+
+        In Python 3.13 so would one at the end of a loop that has a condition.
+        """
+        while True:
+            if (row := self._read.popleft() if self._read else next(self._unread, _END)) is _END:
+                return
             yield row
 
     def take(self, count: int) -> list[Any]:

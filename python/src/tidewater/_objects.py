@@ -166,7 +166,7 @@ def _in_utc(exact: Any) -> Any:
     if kind is datetime and exact.tzinfo:
         return exact.astimezone(UTC)
     if kind is list:
-        return list(map(_in_utc, exact))
+        return [_in_utc(each) for each in exact]
     return {key: _in_utc(item) for key, item in exact.items()} if kind is dict else exact
 
 

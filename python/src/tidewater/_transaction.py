@@ -121,7 +121,7 @@ class Transaction:
         check_cursor(cursor)
         if replace is not None:
             check_filter("replace", replace)
-        named = [part for part in map(Part.parse, [parts] if isinstance(parts, str) else parts) if part.batches]
+        named = [part for text in ([parts] if isinstance(parts, str) else parts) if (part := Part.parse(text)).batches]
         self._check_process()
         with self._lock:
             own = self._begin("its last commit has not succeeded")
