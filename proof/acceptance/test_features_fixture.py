@@ -16,10 +16,11 @@ NEW_CLUSTER, NEW_BACKUP = "s3://lake/new", "s3://lake/new-vault"
 
 
 @pytest.fixture(autouse=True, params=sorted((ROOT / "proof/fixtures").glob("features-*")), ids=lambda each: each.name)
-def stored(frail: FrailCluster, request: pytest.FixtureRequest) -> None:
+def stored(frail: FrailCluster, request: pytest.FixtureRequest) -> str:
     upload(Path(request.param), frail)
     del frail.urls[1:]
     frail.env["TIDEWATER_URL"] = frail.urls[0]
+    return Path(request.param).name
 
 
 def assert_is_sound(frail: FrailCluster) -> None:
@@ -36,7 +37,7 @@ def assert_has_its_rules(client: tidewater.Client) -> None:
     assert client.describe_namespace("ruled") == tidewater.Namespace("ruled", 1000, 1 << 20, retention)
 
 
-def assert_opens_whole(frail: FrailCluster, store: str) -> None:
+def assert_opens_whole(frail: FrailCluster, store: str, stored: str) -> None:
     frail.env["TIDEWATER_STORE"] = store
     assert_is_sound(frail)
     frail.start_nodes(*fixture.LASTING)
@@ -62,7 +63,10 @@ def assert_opens_whole(frail: FrailCluster, store: str) -> None:
                 stream.append([later])
     with pytest.raises(HTTPError) as refused:
         fixture.post_row(frail, ADOPTED, {"id": 3, "note": "another row"})
-    assert b"do not send them under a new key" in refused.value.read()
+    # A table that 0.3 restored lacks the schemas in which its keys' rows could be compared.
+    assert (
+        b"do not send them under a new key" if stored == "features-3" else b"has other rows"
+    ) in refused.value.read()
 
     expected = {CHANGED: ROWS[CHANGED][1:], RESULTS: [*ROWS[RESULTS], STAGED]}
     for table, rows in ROWS.items():
@@ -70,19 +74,19 @@ def assert_opens_whole(frail: FrailCluster, store: str) -> None:
         assert read.sort_by("id").to_pylist() == expected.get(table, [*rows, later])
 
 
-def test_the_cluster_opens_whole(frail: FrailCluster) -> None:
-    assert_opens_whole(frail, fixture.CLUSTER)
+def test_the_cluster_opens_whole(frail: FrailCluster, stored: str) -> None:
+    assert_opens_whole(frail, fixture.CLUSTER, stored)
 
 
-def test_the_restored_cluster_is_backed_up_and_opens_whole(frail: FrailCluster) -> None:
+def test_the_restored_cluster_is_backed_up_and_opens_whole(frail: FrailCluster, stored: str) -> None:
     frail.run("backup", "--store", fixture.RESTORED, "--to", NEW_BACKUP)
-    assert_opens_whole(frail, fixture.RESTORED)
+    assert_opens_whole(frail, fixture.RESTORED, stored)
 
 
-def test_the_backup_is_restored_whole_and_can_be_added_to(frail: FrailCluster) -> None:
+def test_the_backup_is_restored_whole_and_can_be_added_to(frail: FrailCluster, stored: str) -> None:
     frail.run("restore", "--from", fixture.BACKUP, "--store", NEW_CLUSTER)
     frail.run("backup", "--store", fixture.CLUSTER, "--to", fixture.BACKUP)
     frail.env["TIDEWATER_STORE"] = "s3://lake/from-the-next-run"
     frail.run("restore", "--from", fixture.BACKUP, "--store", frail.env["TIDEWATER_STORE"])
     assert_is_sound(frail)
-    assert_opens_whole(frail, NEW_CLUSTER)
+    assert_opens_whole(frail, NEW_CLUSTER, stored)

@@ -1,12 +1,13 @@
 """This release replaces 0.3 one node at a time, under the load of old and new clients."""
 
+import subprocess
 from uuid import uuid4
 
 import pytest
 import tidewater
 
 from frail import FrailCluster, StoreRequest
-from harness import LAUNCHER, PATIENCE_S, ROOT, wait_until
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, ROOT, wait_until
 from releases import FORMAT_3, release
 from steady_load import steady_load
 
@@ -63,4 +64,5 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         assert frail.nodes[1].wait(PATIENCE_S) == 1
         assert "the cluster is at level 4, and this release knows levels up to 3" in frail.log()
 
-    assert b"upgrade Tidewater" in frail.run("verify", expect=1).stderr
+    refused = subprocess.run([old, "verify"], env=CLEAN_ENV | frail.env, capture_output=True, check=False)
+    assert refused.returncode == 1 and b"upgrade Tidewater" in refused.stderr
