@@ -100,13 +100,16 @@ class Kafka:
             )
 
 
-def ask_worker(address: str, method: str, path: str) -> Any:
+def ask_worker(address: str, method: str, path: str, body: object = None) -> Any:
     """Asks until it is answered, since a worker refuses requests during a rebalance."""
     bodies: list[bytes] = []
+    data = None if body is None else json.dumps(body).encode()
 
     def answered() -> bool:
         try:
-            request = urllib.request.Request(f"http://{address}{path}", method=method)
+            request = urllib.request.Request(
+                f"http://{address}{path}", data, {"Content-Type": "application/json"}, method=method
+            )
             with urllib.request.urlopen(request, timeout=PATIENCE_S) as response:
                 bodies.append(response.read())
         except OSError as refusal:

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -176,3 +177,35 @@ def test_the_recipe_through_kills_rebalances_a_reset_and_a_new_topic(
         return letters.keys() == clicks.bad.keys()
 
     wait_until(all_are_dead_letters, "the dead letters")
+
+
+class AbortedRecordStored(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=AbortedRecordStored, reason="a sink cannot set its consumer's isolation level")
+def test_an_aborted_record_is_left_out_by_default(secured: SecuredCluster, kafka: Kafka) -> None:
+    shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)
+    worker = kafka.start_worker("first")
+    settings = {
+        "connector.class": "io.tidewater.kafka.TidewaterSinkConnector",
+        "topics": "clicks",
+        "tidewater.url": secured.env["TIDEWATER_URL"],
+        "tidewater.token": TOKEN,
+        "tidewater.ca.file": str(secured.ca_file),
+        "tidewater.kafka.bootstrap.servers": kafka.address,
+        "tidewater.table": "web.clicks",
+        "tidewater.create": True,
+        "value.converter": "org.apache.kafka.connect.json.JsonConverter",
+        "value.converter.schemas.enable": False,
+    }
+    with tidewater.connect(secured.env["TIDEWATER_URL"], token=TOKEN, ca_file=secured.ca_file) as client:
+        clicks = Clicks(kafka, client)
+        kafka.ask("abort", "clicks", '{"id": -1}')
+        kafka.ask("send", "clicks", [(0, '{"id": 0}')])
+        ask_worker(worker, "PUT", "/connectors/web/config", settings)
+
+        wait_until(lambda: clicks.stored(below=0) < clicks.stored(below=1), "the record after the aborted one")
+
+        if clicks.stored(below=0):
+            raise AbortedRecordStored

@@ -8,22 +8,23 @@ import org.jspecify.annotations.Nullable;
  * All that one run of a partition's records hands on to the next. Between tasks it travels as a committed offset's metadata.
  *
  * @param topicId is null if the topic did not exist
+ * @param reached is how far the sink had come when it chose to go back, until it gets there again, or else {@link Cursor#NONE}
  */
-record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger) {
+record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reached) {
     static Bookmark startOf(@Nullable Uuid topicId) {
         return at(topicId, 0);
     }
 
     /** Nothing is known of the tables, so each one's cursor decides what it needs. */
     static Bookmark at(@Nullable Uuid topicId, long offset) {
-        return new Bookmark(topicId, Place.at(offset), new Ledger(offset));
+        return new Bookmark(topicId, Place.at(offset), new Ledger(offset), Cursor.NONE);
     }
 
     static Bookmark of(OffsetAndMetadata commit, String clusterId, Uuid topicId) {
         String[] words = commit.metadata().split(" ", -1);
         if (!words[0].startsWith(prefix(clusterId))) {
             // An operator has chosen the offset, or a mirror has brought it from a cluster where ids differ rightly.
-            return new Bookmark(topicId, Place.at(commit.offset()), new Ledger(0));
+            return new Bookmark(topicId, Place.at(commit.offset()), new Ledger(0), Cursor.NONE);
         }
         if (!words[0].equals(prefix(clusterId) + topicId)) {
             // Kafka forgets a deleted topic's offsets, but a commit on its way can reach the next topic of that name.
@@ -32,13 +33,26 @@ record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger) {
         // Release 0.3 wrote only the first word.
         return words.length == 1
                 ? at(topicId, commit.offset())
-                : new Bookmark(topicId, new Place(commit.offset(), Cursor.parse(words[1])), Ledger.parse(words[2]));
+                : new Bookmark(
+                        topicId,
+                        new Place(commit.offset(), Cursor.parse(words[1])),
+                        Ledger.parse(words[2]),
+                        Cursor.parse(words[3]));
+    }
+
+    /** Every record from this offset on will be read again. */
+    Bookmark goBackTo(long offset) {
+        ledger.goBackTo(offset);
+        var here = new Cursor(
+                Math.max(place.offset(), place.last().offset()), place.last().epoch());
+        return new Bookmark(topicId, Place.at(offset), ledger, here.isAfter(reached) ? here : reached);
     }
 
     /** Connect would replace an offset beyond its own by one without metadata. */
     OffsetAndMetadata toCommit(String clusterId, long consumed) {
         return new OffsetAndMetadata(
-                Math.min(place.offset(), consumed), prefix(clusterId) + topicId + " " + place.last() + " " + ledger);
+                Math.min(place.offset(), consumed),
+                prefix(clusterId) + topicId + " " + place.last() + " " + ledger + " " + reached);
     }
 
     private static String prefix(String clusterId) {

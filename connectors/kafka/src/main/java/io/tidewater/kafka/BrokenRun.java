@@ -27,12 +27,12 @@ abstract sealed class BrokenRun extends ConnectException {
         }
     }
 
-    /** Offsets before the run now hold other records. */
+    /** Offsets before the run may now hold other records. */
     static final class OffsetsReused extends BrokenRun {
         private static final long serialVersionUID = 1;
 
         OffsetsReused() {
-            super("an unclean leader election has given earlier offsets to new records");
+            super("an unclean leader election may have given earlier offsets to new records");
         }
     }
 

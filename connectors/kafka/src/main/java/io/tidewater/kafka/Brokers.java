@@ -4,18 +4,23 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -70,13 +75,39 @@ final class Brokers implements Topics {
     }
 
     @Override
-    public long fetchOffset(TopicPartition partition, OffsetSpec which) {
-        long offset = answerTo(admin.listOffsets(Map.of(partition, which)).partitionResult(partition))
-                .offset();
-        // No record is as late as the time that was asked for.
-        return offset < 0 && which instanceof OffsetSpec.TimestampSpec
-                ? fetchOffset(partition, OffsetSpec.latest())
-                : offset;
+    public Map<TopicPartition, CompletableFuture<Long>> fetchEarliest(Collection<TopicPartition> partitions) {
+        var described = admin.describeTopics(partitions.stream()
+                        .map(TopicPartition::topic)
+                        .distinct()
+                        .toList())
+                .topicNameValues();
+        var answers = new HashMap<TopicPartition, CompletableFuture<Long>>();
+        for (TopicPartition partition : partitions) {
+            answers.put(
+                    partition,
+                    Objects.requireNonNull(described.get(partition.topic()))
+                            .toCompletionStage()
+                            .thenCompose(topic -> askLeader(topic, partition))
+                            .exceptionally(thrown -> {
+                                throw failureOf(Objects.requireNonNullElse(thrown.getCause(), thrown));
+                            })
+                            .toCompletableFuture());
+        }
+        return answers;
+    }
+
+    /** The admin client would look for a missing leader again and again, without a pause. */
+    private CompletionStage<Long> askLeader(TopicDescription topic, TopicPartition partition) {
+        if (topic.partitions().stream()
+                .noneMatch(each -> each.partition() == partition.partition()
+                        && each.leader() != null
+                        && !each.leader().isEmpty())) {
+            throw new LeaderNotAvailableException(partition + " has no leader");
+        }
+        return admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                .partitionResult(partition)
+                .toCompletionStage()
+                .thenApply(found -> found.offset());
     }
 
     @Override
@@ -100,11 +131,15 @@ final class Brokers implements Topics {
         } catch (InterruptedException e) {
             throw new InterruptException(e);
         } catch (ExecutionException e) {
-            String message = "cannot ask " + SinkSettings.BROKERS + ": " + e.getMessage();
-            throw e.getCause() instanceof org.apache.kafka.common.errors.RetriableException
-                    ? new RetriableException(message, e.getCause())
-                    : new ConnectException(message, e.getCause());
+            throw failureOf(Objects.requireNonNullElse(e.getCause(), e));
         }
+    }
+
+    private static ConnectException failureOf(Throwable cause) {
+        String message = "cannot ask " + SinkSettings.BROKERS + ": " + cause;
+        return cause instanceof org.apache.kafka.common.errors.RetriableException
+                ? new RetriableException(message, cause)
+                : new ConnectException(message, cause);
     }
 
     @Override

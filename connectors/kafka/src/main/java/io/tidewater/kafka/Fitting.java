@@ -1,5 +1,7 @@
 package io.tidewater.kafka;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnNames;
 import io.tidewater.api.rows.NewColumns;
@@ -7,18 +9,22 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +37,22 @@ final class Fitting {
 
     /** A name within the field that has this id. */
     private record Name(int parent, String text) {
-        static Name of(Field parent, @Nullable Object name) {
-            return new Name(parent.id(), String.valueOf(name).strip().toLowerCase(Locale.ROOT));
+        static Name of(int parent, String name) {
+            return new Name(parent, name.strip().toLowerCase(Locale.ROOT));
         }
     }
 
+    /** A name as a record has it. */
+    private record Spelling(int parent, String text) {}
+
     private final Schema schema;
     private final Field top;
-    private final Map<Name, Integer> lastIds = new HashMap<>();
+
+    /** By exact name too, since names that differ only by blanks can stand side by side. The first takes any other spelling. */
+    private final Map<Name, Map<String, Integer>> lastIds = new HashMap<>();
+
     private final Map<Integer, Field> fields = new HashMap<>();
+    private final Set<Spelling> formerNamesMet = new HashSet<>();
     private final boolean hasFormerNames;
     private final boolean hasBytes;
 
@@ -62,10 +75,35 @@ final class Fitting {
     }
 
     private void noteNamesIn(Field parent) {
+        var holders = new HashMap<Name, Map<String, Integer>>();
         for (Field field : parent.type().children()) {
-            lastIds.put(Name.of(parent, field.name()), field.id());
+            holders.computeIfAbsent(Name.of(parent.id(), field.name()), name -> new LinkedHashMap<>())
+                    .put(field.name(), field.id());
             noteNamesIn(field);
         }
+        holders.forEach((name, ids) -> {
+            Map<String, Integer> earlier = lastIds.put(name, ids);
+            // A column does not inherit the name of one that stood beside it.
+            if (earlier != null && !Collections.disjoint(earlier.values(), ids.values())) {
+                earlier.forEach(ids::putIfAbsent);
+            }
+        });
+    }
+
+    boolean hasMetFormerNames() {
+        return !formerNamesMet.isEmpty();
+    }
+
+    /** Forgets the former names that it has met, or throws if one of them has passed to another column. */
+    void confirmFormerNames(Fitting newest) {
+        for (Spelling name : formerNamesMet) {
+            if (!Objects.equals(idOf(name), newest.idOf(name))) {
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "the name " + Lexer.show(name.text()) + " has passed to another column");
+            }
+        }
+        formerNamesMet.clear();
     }
 
     /** Whether it could be stored once the table had gained these columns. */
@@ -156,6 +194,12 @@ final class Fitting {
         given.forEach((name, value) -> {
             Integer id = idOf(parent, name);
             Field field = fields.get(id);
+            if (id != null
+                    && value != null
+                    && hasFormerNames
+                    && (field == null || !field.name().equals(name))) {
+                formerNamesMet.add(new Spelling(parent.id(), String.valueOf(name)));
+            }
             if (id == null) {
                 members.put(name, value);
             } else if (field != null && value != null) {
@@ -189,6 +233,13 @@ final class Fitting {
     }
 
     private @Nullable Integer idOf(Field parent, @Nullable Object name) {
-        return lastIds.get(Name.of(parent, name));
+        return idOf(new Spelling(parent.id(), String.valueOf(name)));
+    }
+
+    private @Nullable Integer idOf(Spelling name) {
+        Map<String, Integer> ids = lastIds.get(Name.of(name.parent(), name.text()));
+        return ids == null
+                ? null
+                : ids.getOrDefault(name.text(), ids.values().iterator().next());
     }
 }

@@ -49,9 +49,9 @@ final class Ledger {
         offsets.put(keyOf(table), offset);
     }
 
-    /** Every record from this offset on will be read again. */
+    /** Every record from this offset on will be read again. A table that had a cursor is still expected to have one. */
     void goBackTo(long offset) {
-        offsets.replaceAll((table, own) -> Math.min(own, offset));
+        offsets.replaceAll((table, own) -> Math.min(own, Math.max(1, offset)));
         unlisted = Math.min(unlisted, offset);
     }
 

@@ -37,6 +37,7 @@ final class PartitionFeed {
 
     private final TopicPartition partition;
     private final Ledger ledger;
+    private final Cursor reached;
     private final @Nullable Uuid topicId;
     private final String stream;
     private final Destination destination;
@@ -62,6 +63,7 @@ final class PartitionFeed {
         this.partition = partition;
         this.topicId = start.topicId();
         this.ledger = start.ledger();
+        this.reached = start.reached();
         this.next = start.place();
         this.stream = "kafka:" + destination.settings().connector() + ":" + partition + ":" + topicId;
         this.destination = destination;
@@ -87,7 +89,7 @@ final class PartitionFeed {
     /** Notes that records have come, and leaves out those that it has taken before. */
     List<SinkRecord> receive(List<SinkRecord> records) {
         Cursor first = Cursor.after(records.get(0));
-        if (!hadRecords && next.isContradictedBy(first)) {
+        if (!hadRecords && next.isPutInDoubtBy(first)) {
             throw new BrokenRun.OffsetsReused();
         }
         firstUnsent = Objects.requireNonNullElse(firstUnsent, next);
@@ -114,9 +116,16 @@ final class PartitionFeed {
     void open(Map<TableName, List<Row>> rows) {
         rows.forEach((table, own) -> {
             if (!feeds.containsKey(table)) {
-                opening.computeIfAbsent(table, name -> destination.open(name, stream, own));
+                opening.computeIfAbsent(table, name -> destination.open(name, stream, neverReached(own)));
             }
         });
+    }
+
+    /** The sink goes back only for tables that have a cursor. It brings no dropped table back, and doubles no deleted stream's rows. */
+    private List<Row> neverReached(List<Row> rows) {
+        return rows.stream()
+                .dropWhile(row -> !Cursor.after(row.record()).isAfter(reached))
+                .toList();
     }
 
     /** Takes rows whose streams are being {@linkplain #open opened}, and says how many bytes they added. */
@@ -138,15 +147,19 @@ final class PartitionFeed {
                         Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater"), destination, deadLetters);
             } catch (BadRowException noTable) {
                 opening.remove(table);
-                rows.forEach(row -> deadLetters.report(row.record(), noTable));
+                neverReached(rows).forEach(row -> deadLetters.report(row.record(), noTable));
                 return 0;
             }
             opening.remove(table);
+            if (feed.stored().equals(Cursor.NONE) && neverReached(rows).isEmpty()) {
+                feed.abandon();
+                return 0;
+            }
             requireEarlierRecords(table, feed.stored());
             feeds.put(table, feed);
         }
         unsent.add(feed);
-        long bytes = feed.add(rows);
+        long bytes = feed.add(feed.stored().equals(Cursor.NONE) ? neverReached(rows) : rows);
         unsentBytes += bytes;
         return bytes;
     }
@@ -207,7 +220,8 @@ final class PartitionFeed {
         Place firstUnstored = flights.isEmpty()
                 ? Objects.requireNonNullElse(firstUnsent, next)
                 : flights.element().from();
-        return new Bookmark(topicId, firstUnstored, ledger);
+        return new Bookmark(
+                topicId, firstUnstored, ledger, firstUnstored.last().isAfter(reached) ? Cursor.NONE : reached);
     }
 
     void abandon() {

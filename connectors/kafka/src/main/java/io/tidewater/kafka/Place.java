@@ -1,7 +1,5 @@
 package io.tidewater.kafka;
 
-import java.util.function.LongSupplier;
-
 /**
  * Where the reading of a partition can go on.
  *
@@ -16,16 +14,17 @@ record Place(long offset, Cursor last) {
     }
 
     /** The last record is read once more, to see whether Kafka still has it. */
-    long seekOffset(LongSupplier earliest) {
-        if (!last.hasEpoch()) {
-            return offset;
-        }
-        long back = Math.max(last.offset() - 1, offset - MOST_STEPS_BACK);
-        return Math.min(offset, Math.max(back, earliest.getAsLong()));
+    long seekOffset(long earliest) {
+        long back = last.hasEpoch() ? Math.max(last.offset() - 1, offset - MOST_STEPS_BACK) : offset;
+        // A seek before the earliest offset leaves the choice to the consumer's auto.offset.reset.
+        return offset == 0 ? earliest : Math.min(offset, Math.max(back, earliest));
     }
 
-    /** Whether the first record from {@link #seekOffset} on shows that a later leader has used earlier offsets again. */
-    boolean isContradictedBy(Cursor first) {
-        return first.offset() <= Math.max(offset, last.offset()) && first.hasLaterLeaderThan(last);
+    /**
+     * Whether the first record from {@link #seekOffset} on leaves open that a later leader has used earlier offsets again. It may
+     * lie beyond this place even so, if the last record's offset now holds a transaction's marker or a record that is filtered out.
+     */
+    boolean isPutInDoubtBy(Cursor first) {
+        return first.hasLaterLeaderThan(last);
     }
 }

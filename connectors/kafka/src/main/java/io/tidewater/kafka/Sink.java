@@ -8,7 +8,6 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.kafka.PartitionFeed.Seek;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,11 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -57,6 +57,12 @@ final class Sink implements AutoCloseable {
     /** Assigned partitions that have no feed yet. */
     private final Set<TopicPartition> unplaced = new HashSet<>();
 
+    /** Where the consumer began, for those of them that Connect has since offered to commit. */
+    private final Map<TopicPartition, Long> firstPositions = new HashMap<>();
+
+    /** What the feeds that need a seek have asked their leaders. */
+    private final Map<TopicPartition, CompletableFuture<Long>> earliestOffsets = new HashMap<>();
+
     private long sentNanos;
     private long unsentBytes;
     private long bytesUnderWay;
@@ -76,38 +82,48 @@ final class Sink implements AutoCloseable {
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
     }
 
-    /** The brokers are asked in {@link #put}, the only call that Connect repeats if they do not answer. */
+    /** The brokers are asked later, since Connect would not repeat this call if they did not answer. */
     void assign(Collection<TopicPartition> partitions) {
         unplaced.addAll(partitions);
     }
 
-    private void place() {
-        if (unplaced.isEmpty()) {
+    private void place(Set<TopicPartition> partitions) {
+        if (partitions.isEmpty()) {
             return;
         }
-        Map<String, Uuid> ids = fetchIds(unplaced);
-        Map<TopicPartition, OffsetAndMetadata> commits = topics.fetchCommits(unplaced);
-        for (TopicPartition partition : List.copyOf(unplaced)) {
+        Map<String, Uuid> ids = fetchIds(partitions);
+        Map<TopicPartition, OffsetAndMetadata> commits = topics.fetchCommits(partitions);
+        for (TopicPartition partition : List.copyOf(partitions)) {
             begin(partition, startOf(partition, ids.get(partition.topic()), commits.get(partition)));
             unplaced.remove(partition);
+            firstPositions.remove(partition);
         }
     }
 
     private Bookmark startOf(TopicPartition partition, @Nullable Uuid topicId, @Nullable OffsetAndMetadata commit) {
-        if (topicId == null) {
-            return Bookmark.startOf(null);
+        if (topicId == null || (commit == null && destination.settings().startsAtEarliest())) {
+            return Bookmark.startOf(topicId);
         }
-        return commit == null
-                ? Bookmark.at(
-                        topicId,
-                        topics.fetchOffset(partition, destination.settings().firstOffset()))
-                : Bookmark.of(commit, topics.clusterId(), topicId);
+        if (commit != null) {
+            return Bookmark.of(commit, topics.clusterId(), topicId);
+        }
+        // The partition's end may have moved since the consumer took it. Connect tells that position only in a commit,
+        // and
+        // keeps it for as long as every put throws.
+        Long position = firstPositions.get(partition);
+        if (position == null) {
+            context.requestCommit();
+            throw new RetriableException("waiting for Connect to say where it began to read " + partition);
+        }
+        return Bookmark.at(topicId, position);
     }
 
     /** In a rebalance, Connect can also drop fetched records of the partitions that stay. So those begin anew too. */
     void revoke(Collection<TopicPartition> partitions) {
         for (TopicPartition partition : partitions) {
             unplaced.remove(partition);
+            firstPositions.remove(partition);
+            earliestOffsets.remove(partition);
             PartitionFeed feed = feeds.remove(partition);
             if (feed != null) {
                 feed.abandon();
@@ -124,7 +140,7 @@ final class Sink implements AutoCloseable {
         // Otherwise a retry would wait for Connect's next commit.
         context.timeout(RETRY_MILLIS);
         feeds.values().forEach(feed -> feed.pass(Seek.ASKED));
-        place();
+        place(unplaced);
         if (bytesUnderWay > MOST_BYTES_UNDER_WAY) {
             onEach(feeds.keySet(), PartitionFeed::awaitStored);
             bytesUnderWay = 0;
@@ -146,14 +162,30 @@ final class Sink implements AutoCloseable {
 
     /** Nothing may fail after this in the same {@link #put}, or Connect would bring its records again after seeking. */
     private void askForSeeks() {
-        var offsets = new HashMap<TopicPartition, Long>();
-        feeds.forEach((partition, feed) -> {
-            if (feed.seek() == Seek.NEEDED) {
-                offsets.put(partition, feed.bookmark().place().seekOffset(() -> fetchEarliest(partition)));
-            }
-        });
-        offsets.forEach(context::offset);
-        feeds.values().forEach(feed -> feed.pass(Seek.NEEDED));
+        List<TopicPartition> waiting = feeds.keySet().stream()
+                .filter(partition -> feedOf(partition).seek() == Seek.NEEDED)
+                .toList();
+        // A partition without a leader must not hold up the others, so only a first question is awaited, and briefly.
+        Waits.awaitBriefly(askLeaders(waiting, Objects::isNull));
+        for (TopicPartition partition : waiting) {
+            Waits.answerIfAny(Objects.requireNonNull(earliestOffsets.get(partition)))
+                    .ifPresent(earliest -> {
+                        context.offset(
+                                partition, feedOf(partition).bookmark().place().seekOffset(earliest));
+                        feedOf(partition).pass(Seek.NEEDED);
+                    });
+        }
+        var unused = askLeaders(waiting, CompletableFuture::isCompletedExceptionally);
+    }
+
+    private Collection<CompletableFuture<Long>> askLeaders(
+            List<TopicPartition> partitions, Predicate<CompletableFuture<Long>> byLastAnswer) {
+        List<TopicPartition> chosen = partitions.stream()
+                .filter(partition -> byLastAnswer.test(earliestOffsets.get(partition)))
+                .toList();
+        Map<TopicPartition, CompletableFuture<Long>> asked = chosen.isEmpty() ? Map.of() : topics.fetchEarliest(chosen);
+        earliestOffsets.putAll(asked);
+        return asked.values();
     }
 
     /** If a transform renames topics, Connect may bring records of a partition that it has revoked. */
@@ -222,10 +254,17 @@ final class Sink implements AutoCloseable {
 
     /** Stores what these partitions hold, and gives the offsets before which nothing is needed again. */
     Map<TopicPartition, OffsetAndMetadata> flush(Map<TopicPartition, OffsetAndMetadata> consumed) {
-        List<TopicPartition> partitions =
-                consumed.keySet().stream().filter(feeds::containsKey).toList();
+        consumed.forEach((partition, position) -> {
+            if (unplaced.contains(partition)) {
+                firstPositions.put(partition, position.offset());
+            }
+        });
+        List<TopicPartition> partitions;
         String clusterId;
         try {
+            // Otherwise the next owner of a partition that is read from its end would begin at a later end.
+            place(firstPositions.keySet());
+            partitions = consumed.keySet().stream().filter(feeds::containsKey).toList();
             clusterId = topics.clusterId();
             send(partitions);
             onEach(partitions, PartitionFeed::awaitStored);
@@ -236,8 +275,7 @@ final class Sink implements AutoCloseable {
         }
         // No partition can be left out, since Connect would fill in its last offset without the bookmark. But a commit
         // for nothing but deleted topics can be spared, which would be retried for a minute.
-        if (!Collections.disjoint(unplaced, consumed.keySet())
-                || partitions.stream().allMatch(partition -> feedOf(partition).topicId() == null)) {
+        if (partitions.stream().allMatch(partition -> feedOf(partition).topicId() == null)) {
             return Map.of();
         }
         var safe = new HashMap<TopicPartition, OffsetAndMetadata>();
@@ -291,11 +329,10 @@ final class Sink implements AutoCloseable {
             }
             from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
         }
-        reached.ledger().goBackTo(from);
         if (from == earliest) {
             reached.ledger().forgetUnlisted();
         }
-        return new Bookmark(reached.topicId(), Place.at(from), reached.ledger());
+        return reached.goBackTo(from);
     }
 
     private void readAgain(TopicPartition partition, Bookmark start, @Nullable String why) {
@@ -308,6 +345,7 @@ final class Sink implements AutoCloseable {
     }
 
     private void begin(TopicPartition partition, Bookmark start) {
+        earliestOffsets.remove(partition);
         PartitionFeed earlier = feeds.put(partition, new PartitionFeed(partition, start, destination, deadLetters));
         if (earlier != null) {
             earlier.abandon();
@@ -315,7 +353,8 @@ final class Sink implements AutoCloseable {
     }
 
     private long fetchEarliest(TopicPartition partition) {
-        return topics.fetchOffset(partition, OffsetSpec.earliest());
+        return Waits.await(
+                Objects.requireNonNull(topics.fetchEarliest(List.of(partition)).get(partition)), "Kafka");
     }
 
     private PartitionFeed feedOf(TopicPartition partition) {

@@ -11,12 +11,9 @@ import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.client.Tidewater;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Range;
@@ -152,18 +149,10 @@ final class SinkSettings extends AbstractConfig {
         return String.valueOf(originals().getOrDefault("consumer.override.group.id", "connect-" + connector()));
     }
 
-    /** Where a partition without a committed offset is read from. */
-    OffsetSpec firstOffset() {
-        String[] reset = String.valueOf(originals().get("consumer.override.auto.offset.reset"))
-                .strip()
-                .split(":", 2);
-        return switch (reset[0]) {
-            case "latest" -> OffsetSpec.latest();
-            case "by_duration" ->
-                OffsetSpec.forTimestamp(Math.max(
-                        0, Instant.now().minus(Duration.parse(reset[1])).toEpochMilli()));
-            default -> OffsetSpec.earliest();
-        };
+    /** Whether a partition without a committed offset is read from its start. */
+    boolean startsAtEarliest() {
+        Object reset = originals().get("consumer.override.auto.offset.reset");
+        return reset == null || reset.toString().strip().equals("earliest");
     }
 
     boolean toleratesErrors() {

@@ -112,11 +112,13 @@ final class TableFeed {
         if (refitting != null) {
             writer = Waits.await(refitting, "Tidewater");
             refitting = null;
+            Fitting earlier = fitting;
             if (!writer.schema().equals(builder.schema())) {
                 cut(builder.build());
                 fitting = new Fitting(writer.table().schemas());
                 builder = RowBatch.builder(writer.schema());
             }
+            earlier.confirmFormerNames(fitting);
         }
     }
 
@@ -130,6 +132,10 @@ final class TableFeed {
 
     /** The future completes once every row so far is stored. */
     CompletableFuture<Long> send() {
+        // No node sees a former name, so none would refuse these rows if a new column had taken it.
+        if (refitting == null && fitting.hasMetFormerNames()) {
+            refitting = destination.refit(writer, List.of());
+        }
         finishRefit();
         cut(builder.build());
         while (!unsent.isEmpty()) {

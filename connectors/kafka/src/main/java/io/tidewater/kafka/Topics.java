@@ -3,7 +3,7 @@ package io.tidewater.kafka;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -18,7 +18,8 @@ interface Topics extends AutoCloseable {
     /** The connector's committed offsets, for the partitions that have one. */
     Map<TopicPartition, OffsetAndMetadata> fetchCommits(Collection<TopicPartition> partitions);
 
-    long fetchOffset(TopicPartition partition, OffsetSpec which);
+    /** The first offset that each partition still has. Only its leader knows, so an answer may be late, or fail as retriable. */
+    Map<TopicPartition, CompletableFuture<Long>> fetchEarliest(Collection<TopicPartition> partitions);
 
     @Override
     default void close() {}

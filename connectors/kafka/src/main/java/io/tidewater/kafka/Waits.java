@@ -1,5 +1,8 @@
 package io.tidewater.kafka;
 
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +16,25 @@ final class Waits {
     private static final int MOST_SECONDS = 10;
 
     private Waits() {}
+
+    /** Gives them a second, and leaves it to the caller to see how they fared. */
+    static void awaitBriefly(Collection<? extends CompletableFuture<?>> work) {
+        if (!work.isEmpty()) {
+            CompletableFuture.allOf(work.toArray(CompletableFuture<?>[]::new))
+                    .handle((done, thrown) -> true)
+                    .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                    .join();
+        }
+    }
+
+    /** Is empty if the answer is yet to come, or the question must be asked again. */
+    static <T> Optional<T> answerIfAny(Future<T> question) {
+        try {
+            return question.isDone() ? Optional.of(await(question, "Kafka")) : Optional.empty();
+        } catch (RetriableException e) {
+            return Optional.empty();
+        }
+    }
 
     /** After a {@link RetriableException} the work goes on, and Connect brings the same records to wait for it again. */
     static <T> T await(Future<T> work, String whose) {

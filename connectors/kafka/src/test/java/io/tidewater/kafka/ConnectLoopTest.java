@@ -50,6 +50,7 @@ class ConnectLoopTest {
     private SplittableRandom random;
     private List<Runnable> backups = List.of();
     private String newTopicName;
+    private String offsetReset = "earliest";
     private long written;
     private long nanos;
 
@@ -115,6 +116,43 @@ class ConnectLoopTest {
         brokers.silent = false;
         catchUp(workers.getFirst());
 
+        assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
+    }
+
+    @Test
+    void aConnectorThatStartsAtTheEndStoresTheRecordsThatEndItsFirstPoll() {
+        write(() -> "common");
+        offsetReset = "latest";
+        restart(0);
+        Worker worker = workers.getFirst();
+        worker.consumer.afterAssignment = () -> write(() -> "common");
+
+        catchUp(worker);
+
+        assertThat(storedIds()).containsExactlyInAnyOrder(2L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartitionWithoutALeaderHoldsUpNoOther(boolean hasCommits) {
+        if (hasCommits) {
+            write(() -> "common");
+            catchUp(workers.getFirst());
+        }
+        write(() -> "common");
+        FakeTopic healthy = brokers.topics.getFirst();
+        brokers.topics.getLast().leaderless = true;
+        restart(0);
+        Worker worker = workers.getFirst();
+
+        for (int step = 0; step < STEPS && healthy.committed != healthy.end; step++) {
+            worker.loop.step();
+            worker.requestCommit();
+        }
+
+        assertThat(healthy.committed).isEqualTo(healthy.end);
+        brokers.topics.getLast().leaderless = false;
+        catchUp(worker);
         assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
     }
 
@@ -255,6 +293,7 @@ class ConnectLoopTest {
 
         Worker() {
             consumer.rebalance = new Rebalance(Set.of(), false, partitions(_ -> true), () -> {});
+            consumer.startsAtTheEnd = offsetReset.equals("latest");
             loop = new SteppedTask(this, consumer, ConnectLoopTest.this::transform);
         }
 
@@ -265,11 +304,18 @@ class ConnectLoopTest {
         @Override
         public void start(Map<String, String> unused) {
             var settings = new SinkSettings(Map.of(
-                    "name", "web",
-                    "tidewater.url", node.address(),
-                    "tidewater.kafka.bootstrap.servers", "unused",
-                    "tidewater.table", namespace + ".${value.kind}",
-                    "tidewater.flush.ms", "1"));
+                    "name",
+                    "web",
+                    "consumer.override.auto.offset.reset",
+                    offsetReset,
+                    "tidewater.url",
+                    node.address(),
+                    "tidewater.kafka.bootstrap.servers",
+                    "unused",
+                    "tidewater.table",
+                    namespace + ".${value.kind}",
+                    "tidewater.flush.ms",
+                    "1"));
             sink = new Sink(
                     settings, context, settings.client().connectTimeout(null).build(), brokers, () -> nanos);
         }

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -40,9 +40,12 @@ final class FakeBrokers implements Topics {
     }
 
     @Override
-    public long fetchOffset(TopicPartition partition, OffsetSpec which) {
-        return ask(topic -> Map.of(topic.partition, topic.fetchOffset(partition, which)))
-                .get(partition);
+    public Map<TopicPartition, CompletableFuture<Long>> fetchEarliest(Collection<TopicPartition> partitions) {
+        var answers = new HashMap<TopicPartition, CompletableFuture<Long>>();
+        partitions.forEach(partition -> answers.putAll(topicOf(partition).fetchEarliest(partitions)));
+        answers.replaceAll(
+                (_, answer) -> silent ? CompletableFuture.failedFuture(new RetriableException("no answer")) : answer);
+        return answers;
     }
 
     private <K, V> Map<K, V> ask(Function<FakeTopic, Map<K, V>> question) {

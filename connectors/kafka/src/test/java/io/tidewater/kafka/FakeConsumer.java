@@ -26,6 +26,8 @@ final class FakeConsumer extends MockConsumer<byte[], byte[]> {
     record Rebalance(Set<TopicPartition> taken, boolean lost, Set<TopicPartition> given, Runnable meanwhile) {}
 
     Rebalance rebalance;
+    boolean startsAtTheEnd;
+    Runnable afterAssignment = () -> {};
 
     private final FakeBrokers brokers;
     private final Map<TopicPartition, Long> positions = new HashMap<>();
@@ -53,7 +55,7 @@ final class FakeConsumer extends MockConsumer<byte[], byte[]> {
         var fetched = new HashMap<TopicPartition, List<ConsumerRecord<byte[], byte[]>>>();
         for (TopicPartition partition : assignment()) {
             var records = brokers.topicOf(partition).records.tailMap(position(partition)).values().stream()
-                    .limit(paused.contains(partition) ? 0 : RECORDS_PER_POLL)
+                    .limit(paused.contains(partition) || brokers.topicOf(partition).leaderless ? 0 : RECORDS_PER_POLL)
                     .map(record -> record.context().original())
                     .toList();
             if (!records.isEmpty()) {
@@ -77,8 +79,12 @@ final class FakeConsumer extends MockConsumer<byte[], byte[]> {
         var given = change.given().stream()
                 .filter(each -> !positions.containsKey(each))
                 .toList();
-        given.forEach(partition -> positions.put(partition, Math.max(0, brokers.topicOf(partition).committed)));
+        for (TopicPartition partition : given) {
+            FakeTopic topic = brokers.topicOf(partition);
+            positions.put(partition, topic.committed >= 0 ? topic.committed : startsAtTheEnd ? topic.end : 0);
+        }
         listener.onPartitionsAssigned(given);
+        afterAssignment.run();
     }
 
     @Override

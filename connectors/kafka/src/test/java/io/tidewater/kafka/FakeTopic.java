@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -15,6 +15,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.runtime.InternalSinkRecord;
 import org.apache.kafka.connect.runtime.errors.ProcessingContext;
@@ -40,6 +41,7 @@ final class FakeTopic implements Topics {
     String cluster = "first";
     boolean known = true;
     boolean outdated;
+    boolean leaderless;
     int leaderEpoch;
     private int incarnation = 1;
 
@@ -123,8 +125,12 @@ final class FakeTopic implements Topics {
     }
 
     @Override
-    public long fetchOffset(TopicPartition asked, OffsetSpec which) {
-        return which instanceof OffsetSpec.EarliestSpec ? start : end;
+    public Map<TopicPartition, CompletableFuture<Long>> fetchEarliest(Collection<TopicPartition> partitions) {
+        return Map.of(
+                partition,
+                leaderless
+                        ? CompletableFuture.failedFuture(new RetriableException("no leader"))
+                        : CompletableFuture.completedFuture(start));
     }
 
     @Override

@@ -23,11 +23,13 @@ final class FakeWorker implements SinkTaskContext {
     private final Sink sink;
     private long position;
     private Long rewind;
+    private boolean commitRequested;
 
     FakeWorker(FakeTopic topic, Map<String, String> given) {
         this.topic = topic;
         hasDeadLetters = given.containsKey("errors.deadletterqueue.topic.name");
-        position = Math.max(topic.start, topic.committed);
+        boolean latest = "latest".equals(given.get("consumer.override.auto.offset.reset"));
+        position = latest && topic.committed < 0 ? topic.end : Math.max(topic.start, topic.committed);
         var settings = new SinkSettings(given);
         sink = new Sink(settings, this, settings.client().connectTimeout(null).build(), topic, System::nanoTime);
         sink.assign(assignment());
@@ -56,6 +58,10 @@ final class FakeWorker implements SinkTaskContext {
             sink.put(records);
             return true;
         } catch (RetriableException slow) {
+            if (commitRequested) {
+                commitRequested = false;
+                commit();
+            }
             return false;
         }
     }
@@ -125,5 +131,7 @@ final class FakeWorker implements SinkTaskContext {
     public void resume(TopicPartition... partitions) {}
 
     @Override
-    public void requestCommit() {}
+    public void requestCommit() {
+        commitRequested = true;
+    }
 }

@@ -18,7 +18,8 @@ class LedgerTest {
         Uuid id = new Uuid(7, 1);
         var place = new Place(2 * LARGE_OFFSET, new Cursor(2 * LARGE_OFFSET, Integer.MAX_VALUE));
 
-        var commit = new Bookmark(id, place, ledger).toCommit(id.toString(), place.offset());
+        var commit = new Bookmark(id, place, ledger, new Cursor(Long.MAX_VALUE, Integer.MAX_VALUE))
+                .toCommit(id.toString(), place.offset());
 
         assertThat(commit.metadata()).hasSizeLessThanOrEqualTo(4_096);
         Ledger read = Bookmark.of(commit, id.toString(), id).ledger();

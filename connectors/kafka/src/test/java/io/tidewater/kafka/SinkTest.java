@@ -2,9 +2,11 @@ package io.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -345,6 +348,109 @@ class SinkTest {
         topic.resetOffset();
         worker().catchUp();
         assertThat(ids(table)).isEqualTo(upTo(10));
+    }
+
+    @Test
+    void anUncleanElectionIsNoticedThoughAMarkerHasTheLastRecordsOffset() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        topic.electLeaderWith(2);
+        topic.writeIds(5, 7);
+        topic.end++;
+        topic.writeIds(7, 9);
+
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(9));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCleanElectionDoublesNothingThoughTheLastRecordIsGone(boolean expired) {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        topic.electLeaderWith(5);
+        topic.records.remove(4L);
+        topic.expireBefore(expired ? 5 : 0);
+        topic.writeIds(5, 7);
+
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(7));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a commit lists only 200 tables", withExceptions = MultipleFailuresError.class)
+    void aTableThatWasMadeAgainIsFilledThoughTwoHundredOthersWereWrittenSince() {
+        topic.writeIds(0, 2);
+        topic.write(null);
+        worker().catchUp();
+        // Stands for the other tables' records.
+        var commit = topic.fetchCommits(List.of(topic.partition)).get(topic.partition);
+        var bookmark = Bookmark.of(
+                commit, topic.cluster, topic.fetchIds(Set.of("clicks")).get("clicks"));
+        upTo(200).forEach(n -> bookmark.ledger().put(TableName.parse("other.t" + n), topic.end));
+        topic.note = bookmark.toCommit(topic.cluster, topic.end).metadata();
+        client.dropTable(table);
+        topic.writeIds(2, 3);
+        var _ = catchThrowable(worker()::catchUp);
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).contains(2L);
+        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(3)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsThatTheSinkChoosesToReadAgainBringNoDroppedTableBack(boolean afterAnElection) {
+        List.of("rare", "gone", "gone", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+        worker(byKind).catchUp();
+        client.dropTable(namespace + ".gone");
+        if (afterAnElection) {
+            topic.electLeaderWith(3);
+        } else {
+            topic.note = topic.note.split(" ", -1)[0];
+        }
+        topic.write(Map.of("id", 4, "kind", "rare"));
+
+        worker(byKind).poll().pollBefore(2).commit();
+        worker(byKind).catchUp();
+
+        assertThat(ids(namespace + ".rare")).containsExactly(0L, 4L);
+        assertThatThrownBy(() -> client.describeTable(namespace + ".gone")).hasMessageContaining("gone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFormerNameGoesToTheColumnThatTakesIt(boolean renamed) {
+        client.createTable(table, "id long, price long");
+        var _ = renamed ? client.renameColumn(table, "price", "cost") : client.dropColumn(table, "price");
+        topic.write(Map.of("id", 0, "price", 4));
+        FakeWorker worker = worker().catchUp();
+        client.addColumn(table, "price", Type.LONG);
+        topic.write(Map.of("id", 1, "price", 5));
+
+        worker.catchUp();
+
+        assertThat(client.scan(table).readAll().rows())
+                .map(row -> row.get("id") + " " + row.get("price"))
+                .containsExactlyInAnyOrder("0 null", "1 5");
+    }
+
+    @Test
+    void namesThatDifferByABlankKeepTheirOwnValues() {
+        client.createTable(table, "t long, \"t \" long, u long, \"u \" long");
+        client.dropColumn(table, "u");
+        topic.write(Map.of("t", 1, "u", 2));
+        topic.write(Map.of("t", 3, "t ", 4, "u", 5, "u ", 6));
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().rows())
+                .map(row -> new ArrayList<>(row.values()).toString())
+                .containsExactlyInAnyOrder("[1, null, null]", "[3, 4, 6]");
     }
 
     @Test
