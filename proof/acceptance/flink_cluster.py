@@ -78,9 +78,22 @@ class Flink:
     def start_worker(self) -> None:
         self._launch("worker", "org.apache.flink.runtime.taskexecutor.TaskManagerRunner", "-c")
 
-    def submit(self, settings: dict[str, object], **job: object) -> str:
+    def start_client_of(self, checkout: Path) -> str:
+        """Gives the name of a client that builds its graphs with another release's sink, for this release's to run."""
+        sources = checkout / "connectors/engines/src/main/java/io/tidewater"
+        classes = self.directory / checkout.name
+        jars = f"{classes}:{self.jars}:{ENGINES_JAR}:{self.directory / 'jobs.jar'}"
+        files = [*sources.glob("flink/*.java"), *sources.glob("engine/*.java")]
+        subprocess.run(
+            [JDK_17 / "bin/javac", "-proc:none", "-cp", f"{jars}:{checkout}/target/lib/*", "-d", classes, *files],
+            check=True,
+        )
+        self._launch(checkout.name, "-cp", jars, "Jobs", piped=True)
+        return checkout.name
+
+    def submit(self, settings: dict[str, object], by: str = "client", /, **job: object) -> str:
         """Gives the job's id. See Jobs.java."""
-        client = self.processes["client"]
+        client = self.processes[by]
         assert client.stdin and client.stdout
         print(json.dumps({"settings": settings, **job}, default=str), file=client.stdin, flush=True)
         answer = json.loads(client.stdout.readline())

@@ -13,6 +13,7 @@ from conftest import running
 from engines import ENGINES_JAR, EVERY_TYPE, FULL_ROW, NULL_ROW, QUICK_JVM, ids_of, recipe, rows_of
 from flink_cluster import Flink, JobFailed
 from harness import CLEAN_ENV, JDK_17, PATIENCE_S, SecuredCluster, wait_until
+from releases import FORMAT_3, release
 
 # The tests take every checkpoint but the last themselves.
 CHECKPOINTS: dict[str, object] = {
@@ -265,13 +266,52 @@ def test_a_running_job_carries_on_through_a_rename(
     assert sorted(client.scan(table).to_arrow()["number"].to_pylist()) == list(range(COUNT))
 
 
+def test_a_running_job_sees_a_widening_that_follows_a_drop(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.widened", "id int, fax string")
+    clicks = Clicks(flink, client, "web.widened", tmp_path)
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.widened"}
+    job = clicks.start(1, options=options, count=COUNT, last_id=2**40)
+    wait_until((clicks.marks / "1").exists, "the first row")
+    secured.run("table", "drop-column", "web.widened", "fax", "--yes")
+    secured.run("table", "widen-column", "web.widened", "id", "long")
+    flink.save(job, "checkpoints")
+
+    (clicks.marks / "hurry").touch()
+    flink.wait_for(job, "FINISHED")
+
+    assert clicks.stored() == [*range(COUNT - 1), 2**40]
+
+
+def test_a_job_that_the_last_release_submitted_runs_on_this_ones_jar(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.upgraded", "id long not null")
+    clicks = Clicks(flink, client, "web.upgraded", tmp_path)
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.upgraded", "allow-rewind": "true"}
+    restarts = {"restart-strategy.type": "fixed-delay", "restart-strategy.fixed-delay.attempts": 100}
+    old = flink.start_client_of(release(FORMAT_3))
+    job = flink.submit(CHECKPOINTS | restarts, old, folder=clicks.folder, marks=clicks.marks, options=options)
+    clicks.send()
+    clicks.store(job)
+    assert "null" not in client.list_transactions("web.upgraded")[0].name
+
+    flink.processes["worker"].kill()
+    flink.start_worker()
+
+    clicks.send()
+    clicks.store(job)
+    flink.cancel(job)
+
+
 def run_on_old_flink(
-    release: str, secured: SecuredCluster, folder: Path, runs: int = 1
+    version: str, secured: SecuredCluster, folder: Path, runs: int = 1
 ) -> subprocess.CompletedProcess[str]:
     """See Bounded.java."""
     secured.create(f"web.bounded_{runs}", "id long not null")
     own = Path(__file__).with_name("old-flink")
-    jars = f"{(own / f'target/class-path-{release}').read_text()}:{ENGINES_JAR}:{folder}"
+    jars = f"{(own / f'target/class-path-{version}').read_text()}:{ENGINES_JAR}:{folder}"
     subprocess.run([JDK_17 / "bin/javac", "-proc:none", "-cp", jars, "-d", folder, own / "Bounded.java"], check=True)
     java = [str(JDK_17 / "bin/java"), "-Xmx768m", *QUICK_JVM, f"-Djava.io.tmpdir={folder}", "-cp", jars]
     env = CLEAN_ENV | secured.access | {"TIDEWATER_URL": secured.env["TIDEWATER_URL"]}
@@ -347,7 +387,14 @@ def test_columns_change_while_a_savepoint_holds_rows(
 
 
 @pytest.mark.parametrize(
-    "settings", [{}, {"execution.checkpointing.interval": "1 s"}, {"execution.runtime-mode": "batch"}], ids=str
+    "settings",
+    [
+        {},
+        {"execution.checkpointing.interval": "1 s"},
+        {"execution.runtime-mode": "batch"},
+        {"execution.runtime-mode": "batch", **CHECKPOINTS},
+    ],
+    ids=str,
 )
 def test_the_sql_recipe_stores_its_rows_when_the_input_ends(
     flink: Flink, client: tidewater.Client, secured: SecuredCluster, settings: dict[str, object]

@@ -349,6 +349,31 @@ def test_a_running_query_carries_on_through_a_rename(
     assert rows_of(client, "web.renamed") == [{"id": 0, "url": "/"}, {"id": 1, "url": "/"}]
 
 
+def test_a_running_query_sees_a_widening_that_follows_a_drop(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.widened", "id int, fax string")
+    (tmp_path / "source").mkdir()
+    files = spark.readStream.schema("id long").json(str(tmp_path / "source"))
+    query = files.writeStream.format("tidewater").start("web.widened", checkpointLocation=str(tmp_path / "folder"))
+
+    def store(number: int) -> None:
+        (tmp_path / "next").write_text(json.dumps({"id": number}))
+        (tmp_path / "next").rename(tmp_path / f"source/{number}.json")
+        query.processAllAvailable()
+        wait_until(lambda: number in ids_of(client, "web.widened"), "the epoch")
+
+    try:
+        store(0)
+        secured.run("table", "drop-column", "web.widened", "fax", "--yes")
+        secured.run("table", "widen-column", "web.widened", "id", "long")
+        store(2**40)
+    finally:
+        query.stop()
+
+    assert ids_of(client, "web.widened") == [0, 2**40]
+
+
 def test_a_continuous_trigger_is_refused(spark: SparkSession, secured: SecuredCluster, tmp_path: Path) -> None:
     secured.create("web.ticks", "value long, timestamp timestamptz")
     ticks = spark.readStream.format("rate").option("numPartitions", 1).load().writeStream.format("tidewater")

@@ -94,7 +94,10 @@ public final class Jobs {
         if (job.has("options")) {
             var given = new HashMap<String, String>();
             job.get("options").fields().forEachRemaining(each -> given.put(each.getKey(), each.getValue().asText()));
-            clicks.sinkTo(TidewaterSink.of(given, click -> Map.of("id", click.id()))).uid("clicks");
+            long lastId = job.path("last_id").asLong(-1);
+            long count = job.path("count").asLong();
+            clicks.sinkTo(TidewaterSink.of(given, click -> Map.of("id", lastId >= 0 && click.id() == count - 1 ? lastId : click.id())))
+                    .uid("clicks");
         } else {
             // RECIPE
         }

@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 public final class OpenNames {
     private @Nullable TableDefinition last;
 
-    /** Ends with the schema to write in. Once one of the job's names has passed to another column, that is the newest. */
-    public TableDefinition view(TableDefinition now) {
+    /** Ends with the schema to write in. That is the newest if the rows need no former name, or one has passed to another column. */
+    public TableDefinition view(TableDefinition now, Rows.Factory<?> rows) {
         TableDefinition before = last;
         last = before != null
                         && before.id().equals(now.id())
                         && before.schemaId() <= now.schemaId()
                         && now.history().movedName(before.schemaId()).isEmpty()
+                        && !rows.fits(now.schema())
                 ? now.upTo(now.history().lastWithNamesOf(before.schemaId()))
                 : now;
         return last;

@@ -43,6 +43,17 @@ public final class TaskWriter<R> implements AutoCloseable {
 
     public void write(R row) {
         rows.add(row);
+        stageIfFull();
+    }
+
+    /** See {@link Rows#offer}. */
+    public boolean offer(R row) {
+        boolean taken = rows.offer(row);
+        stageIfFull();
+        return taken;
+    }
+
+    private void stageIfFull() {
         if (++count % ROWS_BETWEEN_WEIGHINGS == 0 && rows.builder().sizeBytes() >= BATCH_BYTES) {
             stageGathered();
         }

@@ -16,6 +16,7 @@ import io.tidewater.engine.Input.Holders;
 import io.tidewater.engine.Input.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Rows whose types the engine states. Names and types are matched to the table's once, before the first row. */
 public final class TypedRows<H> implements Rows<H> {
@@ -33,10 +34,24 @@ public final class TypedRows<H> implements Rows<H> {
     }
 
     public static <H> Factory<H> factory(Holders<H> holders, List<Member<H>> columns) {
-        return (schema, bring) -> {
-            var found = new NewColumns(schema);
-            found.declare(Input.typeOf(columns));
-            return new TypedRows<>(holders, columns, found.result().map(bring).orElse(schema));
+        return new Factory<>() {
+            @Override
+            public Rows<H> open(Schema schema, UnaryOperator<Schema> bring) {
+                var found = new NewColumns(schema);
+                found.declare(Input.typeOf(columns));
+                return new TypedRows<>(
+                        holders, columns, found.result().map(bring).orElse(schema));
+            }
+
+            @Override
+            public boolean fits(Schema schema) {
+                try {
+                    var unused = new TypedRows<>(holders, columns, schema);
+                    return true;
+                } catch (BadRowException misfit) {
+                    return false;
+                }
+            }
         };
     }
 

@@ -16,6 +16,7 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableWithLineage;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The one operator that joins all the writers' outputs into a numbered commit for each checkpoint. */
 final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
@@ -23,9 +24,12 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
     private static final long serialVersionUID = 1;
 
     private final Target target;
-    private final String graph;
     private final boolean allowRewind;
-    private final boolean checkpoints;
+
+    // A job that release 0.3 submitted gives these two as null and false, and has its job and name already.
+    private final @Nullable String graph;
+    private final boolean withoutCheckpoints;
+
     private final List<TaskOutput> outputs = new ArrayList<>();
     private String job = "";
     private String name = "";
@@ -39,7 +43,7 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
         this.target = target;
         this.graph = graph;
         this.allowRewind = allowRewind;
-        this.checkpoints = checkpoints;
+        this.withoutCheckpoints = !checkpoints;
     }
 
     @Override
@@ -49,8 +53,10 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
         lastCommit = context.getOperatorStateStore()
                 .getListState(new ListStateDescriptor<>(
                         "table-name-number", Types.TUPLE(Types.STRING, Types.STRING, Types.LONG)));
-        job = graph + "-" + getRuntimeContext().getJobInfo().getJobId();
-        name = "flink/" + job;
+        if (graph != null) {
+            job = graph + "-" + getRuntimeContext().getJobInfo().getJobId();
+            name = "flink/" + job;
+        }
         boolean restored = false;
         for (Tuple3<String, String, Long> saved : lastCommit.get()) {
             if (saved.f0.equals(target.table())) {
@@ -116,7 +122,7 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
             outputs.clear();
             // Without checkpoints, all commits are due together. But Flink 1.20.2 and 2.1.0 then leave out those whose
             // label is above 1, as after a savepoint (FLINK-38370).
-            long label = checkpoints ? checkpoint : Long.MIN_VALUE + lastNumber;
+            long label = withoutCheckpoints ? Long.MIN_VALUE + lastNumber : checkpoint;
             output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, label, 1, 1, 0)));
             output.collect(new StreamRecord<>(new CommittableWithLineage<>(commit, label, 0)));
         }

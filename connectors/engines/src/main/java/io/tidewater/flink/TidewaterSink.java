@@ -1,13 +1,17 @@
 package io.tidewater.flink;
 
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.client.stream.NamedRows;
 import io.tidewater.engine.Rows;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
+import java.io.IOException;
+import java.io.ObjectInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.connector.sink2.Committer;
@@ -55,7 +59,7 @@ public final class TidewaterSink<T>
     private final boolean hasUid;
 
     /** The names of the graphs that it is part of. Flink copies the sink to its tasks only once a graph is built. */
-    private final List<String> graphs = new ArrayList<>();
+    private List<String> graphs = new ArrayList<>();
 
     TidewaterSink(Map<String, String> options, SerializableSupplier<Rows.Factory<? super T>> rows, boolean hasUid) {
         String rewind = options.getOrDefault(ALLOW_REWIND, "false");
@@ -66,6 +70,12 @@ public final class TidewaterSink<T>
         this.allowRewind = Boolean.parseBoolean(rewind);
         this.rows = rows;
         this.hasUid = hasUid;
+    }
+
+    /** A job that release 0.3 submitted has no such list, and comes here when a TaskManager restarts with this jar. */
+    private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
+        in.defaultReadObject();
+        graphs = Objects.requireNonNullElseGet(graphs, ArrayList::new);
     }
 
     /** {@code toRow} gives a record's values by column name, as the Java client takes them. */
@@ -80,6 +90,16 @@ public final class TidewaterSink<T>
             rows.add(toRow.apply(record)).ifPresent(bad -> {
                 throw bad.atRow(-1);
             });
+        }
+
+        @Override
+        public boolean offer(T record) {
+            try {
+                builder().addRow(toRow.apply(record));
+                return true;
+            } catch (BadRowException misfit) {
+                return false;
+            }
         }
 
         @Override
@@ -103,7 +123,7 @@ public final class TidewaterSink<T>
         refuseOldFlink();
         refuseIfNeverCommitted(outputs);
         CheckpointConfig checkpoints = outputs.getExecutionEnvironment().getCheckpointConfig();
-        refuseIfRepeated(checkpoints);
+        refuseIfRepeated(checkpoints, outputs.getExecutionEnvironment().getConfiguration());
         String graph = UUID.randomUUID().toString();
         graphs.add(graph);
         var commits = outputs.global()
@@ -125,9 +145,12 @@ public final class TidewaterSink<T>
         }
     }
 
-    private static void refuseIfRepeated(CheckpointConfig checkpoints) {
+    /** Flink's own getter says AT_LEAST_ONCE for any batch job, which takes no checkpoints. */
+    private static void refuseIfRepeated(CheckpointConfig checkpoints, ReadableConfig settings) {
         if (checkpoints.isCheckpointingEnabled()
-                && checkpoints.getCheckpointingConsistencyMode() != CheckpointingMode.EXACTLY_ONCE) {
+                && settings.get(ExecutionOptions.RUNTIME_MODE) != RuntimeExecutionMode.BATCH
+                && settings.get(CheckpointingOptions.CHECKPOINTING_CONSISTENCY_MODE)
+                        != CheckpointingMode.EXACTLY_ONCE) {
             throw Target.refusal("set " + CheckpointingOptions.CHECKPOINTING_CONSISTENCY_MODE.key()
                     + " to EXACTLY_ONCE, or a failover could store rows twice");
         }

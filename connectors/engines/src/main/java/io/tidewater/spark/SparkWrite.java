@@ -40,9 +40,9 @@ record SparkWrite(
     }
 
     private Columns matchColumns() {
+        var rows = SparkRows.of(info.schema());
         try (Tidewater client = target.connect();
-                var writer = new TaskWriter<>(
-                        client, names.view(client.describeTable(target.table())), SparkRows.of(info.schema()))) {
+                var writer = new TaskWriter<>(client, names.view(client.describeTable(target.table()), rows), rows)) {
             TableDefinition table = writer.table();
             String replace = options.get(REPLACE);
             if (replace != null) {
