@@ -196,6 +196,7 @@ def test_an_aborted_record_is_left_out_by_default(secured: SecuredCluster, kafka
         "tidewater.kafka.bootstrap.servers": kafka.address,
         "tidewater.table": "web.clicks",
         "tidewater.create": True,
+        "key.converter": "org.apache.kafka.connect.storage.StringConverter",
         "value.converter": "org.apache.kafka.connect.json.JsonConverter",
         "value.converter.schemas.enable": False,
     }

@@ -18,6 +18,7 @@ import pyarrow as pa
 import pytest
 import tidewater
 from pyspark import TaskContext
+from pyspark.errors import StreamingQueryException
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
 
 from conftest import running
@@ -372,6 +373,43 @@ def test_a_running_query_sees_a_widening_that_follows_a_drop(
         query.stop()
 
     assert ids_of(client, "web.widened") == [0, 2**40]
+
+
+@pytest.mark.xfail(strict=True, raises=StreamingQueryException, reason="no one schema has both old and new columns")
+@pytest.mark.parametrize("trouble", ["readded", "widened", "filtered"])
+def test_a_query_with_a_former_name_carries_on_through_more(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, trouble: str
+) -> None:
+    table = f"web.former_{trouble}"
+    secured.create(table, "id int, page string, fax string")
+    (tmp_path / "source").mkdir()
+    files = spark.readStream.schema("id long, page string").json(str(tmp_path / "source"))
+    writer = files.writeStream
+    if trouble == "filtered":
+        totals = files.groupBy("page").max("id").toDF("page", "id")
+        writer = totals.writeStream.outputMode("complete").option("replace", "page = '/'")
+    query = writer.format("tidewater").start(table, checkpointLocation=str(tmp_path / "folder"))
+
+    def store(number: int) -> None:
+        def stored() -> bool:
+            query.processAllAvailable()
+            return number in ids_of(client, table)
+
+        (tmp_path / "next").write_text(json.dumps({"id": number, "page": "/"}))
+        (tmp_path / "next").rename(tmp_path / f"source/{number}.json")
+        wait_until(stored, "the epoch")
+
+    try:
+        store(0)
+        client.rename_column(table, "page", "url")
+        if trouble == "readded":
+            secured.run("table", "drop-column", table, "fax", "--yes")
+            secured.run("table", "add-column", table, "fax", "long")
+        if trouble == "widened":
+            secured.run("table", "widen-column", table, "id", "long")
+        store(2**40 if trouble == "widened" else 1)
+    finally:
+        query.stop()
 
 
 def test_a_continuous_trigger_is_refused(spark: SparkSession, secured: SecuredCluster, tmp_path: Path) -> None:

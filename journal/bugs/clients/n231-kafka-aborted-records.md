@@ -6,4 +6,4 @@ Found by an independent model-run test of the connectors. A transactional produc
 
 **Fix, in part.** The manual's connector sets `read_committed`. A sink can neither change its consumer's settings nor see the worker's, so a connector without that line is as before. Refusing those would stop every connector of 0.3.
 
-**Test.** `test_kafka.py` runs the manual's connector, and now aborts a transaction.
+**Test.** `test_kafka.py` runs the manual's connector, and now aborts a transaction. `test_an_aborted_record_is_left_out_by_default` is expected to fail.

@@ -3,6 +3,7 @@ package io.tidewater.kafka;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Lexer;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** A number as a record spelt it. The value rules take it by its digits. */
 final class JsonNumber extends Number {
@@ -29,6 +30,16 @@ final class JsonNumber extends Number {
     /** What Kafka's converter makes of it. */
     Number converted() {
         return converted;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof JsonNumber number && exact.compareTo(number.exact) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return Double.hashCode(exact.doubleValue());
     }
 
     @Override

@@ -440,6 +440,34 @@ class SinkTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a commit of 0.3 cannot tell a skip from a loss",
+            withExceptions = MultipleFailuresError.class)
+    void aRecordThatWasSkippedUnderTheLastReleaseStaysOut() {
+        topic.writeIds(0, 1);
+        worker().catchUp();
+        topic.writeIds(1, 3);
+        topic.committed = 2;
+        topic.note = topic.note.split(" ", -1)[0];
+
+        worker().catchUp();
+
+        assertThat(ids(table)).contains(0L, 2L);
+        assertSoftly(fault -> fault.assertThat(ids(table)).doesNotContain(1L));
+    }
+
+    @Test
+    void oneNumberMayComeUnderBothNamesOfARenamedColumn() {
+        client.createTable(table, "n long");
+        client.renameColumn(table, "n", "id");
+        topic.writeJson("{\"n\": 0, \"id\": 0}");
+        topic.writeJson("{\"n\": 1, \"id\": 2}");
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).hasSize(1);
+        assertThat(ids(table)).isEqualTo(upTo(1));
+    }
+
+    @Test
     void namesThatDifferByABlankKeepTheirOwnValues() {
         client.createTable(table, "t long, \"t \" long, u long, \"u \" long");
         client.dropColumn(table, "u");
