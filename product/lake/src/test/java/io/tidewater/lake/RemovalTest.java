@@ -372,7 +372,7 @@ class RemovalTest {
         });
 
         table.change(new DefinitionChange.DropColumn("amount"));
-        table.maintain();
+        assertThatThrownBy(table::maintain).hasMessageContaining("is damaged");
 
         assertSoftly(fault -> fault.assertThat(table.stock().files())
                 .noneMatch(file -> file.location().equals(before)));
