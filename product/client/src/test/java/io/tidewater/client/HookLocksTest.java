@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,39 @@ class HookLocksTest {
                 .contains("stored up to 3", "the stage has run")
                 .doesNotContain("may not be stored")
                 .endsWith("exit 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"writer", "client"})
+    void withoutThatLockItsCloseWaitsForEarlierStages(String closes) throws Exception {
+        assertThat(run(SlowStageJob.class, closes))
+                .containsSubsequence("the stage has run", "the hook has closed")
+                .endsWith("exit 0");
+    }
+
+    /** Its stage gives a close that does not wait a second to overtake it. */
+    static final class SlowStageJob {
+        private SlowStageJob() {}
+
+        public static void main(String[] arguments) {
+            var ending = new CompletableFuture<Boolean>();
+            var closed = new CompletableFuture<Boolean>();
+            Tidewater client = connect(
+                    Duration.ofSeconds(30), append -> ending.thenApply(now -> new Reply.Appended(append.offset() + 1)));
+            TableWriter writer = client.stream("web.clicks", "job");
+            writer.append(ROW).thenRun(() -> {
+                closed.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+                System.out.println("the stage has run");
+            });
+            Runnable close = arguments[0].equals("writer") ? writer::close : client::close;
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                ending.complete(true);
+                writer.append(ROW);
+                close.run();
+                System.out.println("the hook has closed");
+                closed.complete(true);
+            }));
+        }
     }
 
     /** Nothing is answered until its hook holds the lock. */

@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Reply;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a stage throws goes only to that stage's future, at which the job may never look, whichever thread runs it. */
 @Timeout(120)
@@ -82,6 +85,64 @@ class RefusedStagesTest {
         } else {
             assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
         }
+    }
+
+    @Test
+    void soIsARefusalBehindTheBatchsOwnFailure() {
+        settle(fencedBatch().whenCompleteAsync((offset, thrown) -> append.run()));
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @Test
+    void soIsOneInAStageThatThenClosesTheWriter() {
+        settle(fencedBatch().handleAsync((offset, thrown) -> {
+            try (audit) {
+                return audit.append(ROW);
+            }
+        }));
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N328: what a flush throws in an asynchronous stage counts as heard",
+            withExceptions = AssertionError.class)
+    void soIsAFailureThatOnlyAFlushInAStageMet() {
+        settle(fencedBatch().handleAsync((offset, thrown) -> audit.flush()));
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"later", "at once"})
+    void theResultsOfFinishedStagesAreNotKept(String runs) {
+        CompletableFuture<Long> batch = writer.append(ROW);
+        if (runs.equals("at once")) {
+            settle(batch);
+        }
+        var results = new CopyOnWriteArrayList<WeakReference<Object>>();
+        for (int i = 0; i < 40; i++) {
+            batch.thenApply(offset -> {
+                var result = new Object();
+                results.add(new WeakReference<>(result));
+                return result;
+            });
+        }
+        settle(writer.async().flush());
+        System.gc();
+
+        assertThat(results)
+                .hasSize(40)
+                .filteredOn(result -> result.get() != null)
+                .hasSizeLessThan(2);
+    }
+
+    private CompletableFuture<Long> fencedBatch() {
+        CompletableFuture<Long> batch = audit.append(ROW);
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        return batch;
     }
 
     @Test

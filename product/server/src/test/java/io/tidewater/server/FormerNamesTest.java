@@ -15,6 +15,7 @@ import io.tidewater.client.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -148,6 +149,27 @@ class FormerNamesTest {
         assertThat(client.scan(table).readAll().rows())
                 .extracting(row -> row.get("amount"))
                 .containsExactly(1.0, 2.0, 2.5);
+    }
+
+    @Test
+    void readingAheadKeepsNumbersAndKeysThatChangeLater() {
+        client.createTable("former.counted", "seen map<string, long>");
+        client.gainColumns("former.counted", true);
+        var counter = new AtomicInteger();
+        var label = new StringBuilder();
+        Iterable<Map<String, ?>> rows = () -> Stream.of("a", "b")
+                .<Map<String, ?>>map(letter -> {
+                    counter.addAndGet(10);
+                    return Map.of("seen", Map.of(label.append(letter), counter), "total", counter);
+                })
+                .iterator();
+        try (TableWriter stream = client.stream("former.counted", "job")) {
+            stream.append(rows);
+        }
+        assertThat(client.scan("former.counted").readAll().rows())
+                .containsExactly(
+                        Map.of("seen", Map.of("a", 10L), "total", 10L),
+                        Map.of("seen", Map.of("ab", 20L), "total", 20L));
     }
 
     @Test

@@ -1,15 +1,21 @@
 package io.tidewater.client.stream;
 
 import io.tidewater.api.error.TidewaterException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -22,17 +28,20 @@ final class ExitHook extends Thread {
     /** Only a halt can change the exit status, and it ends every other hook. This lets them write their last words. */
     private static final long BEFORE_HALT_MILLIS = 2_000;
 
+    private static final long BETWEEN_LOOKS_NANOS = 5_000_000;
+
     private static final Thread NO_HOOK = new Thread();
 
     /** The clients that have a batch under way, or a failure that the application has not been told of. */
     static final Set<OpenWriters> CLIENTS = ConcurrentHashMap.newKeySet();
 
     private static final List<String> LOSSES = new CopyOnWriteArrayList<>();
-    private static final ThreadLocal<Boolean> RUNS_LATE_STAGES = ThreadLocal.withInitial(() -> false);
     private static final Executor LATE_STAGES = Executors.newSingleThreadExecutor();
 
     private static boolean installed;
     private static volatile boolean finished;
+    private static volatile Thread runsLateStages = NO_HOOK;
+    private static volatile long lateStageBeganNanos = System.nanoTime();
 
     private ExitHook() {
         super("tidewater-exit");
@@ -65,13 +74,45 @@ final class ExitHook extends Thread {
      */
     static void runLate(Runnable stages) {
         LATE_STAGES.execute(() -> {
-            RUNS_LATE_STAGES.set(true);
+            runsLateStages = Thread.currentThread();
+            lateStageBeganNanos = System.nanoTime();
             stages.run();
         });
     }
 
     static boolean inLateStage() {
-        return RUNS_LATE_STAGES.get();
+        return Thread.currentThread().equals(runsLateStages);
+    }
+
+    /**
+     * Completes once the answer has come and the stages have run. It does not wait for stages that need a lock of the
+     * calling thread, or of which none has begun for {@code patience}.
+     */
+    static CompletableFuture<Void> afterLateStages(CompletableFuture<?> answer, Future<?> stages, Duration patience) {
+        Thread waiting = Thread.currentThread();
+        Runnable await = () -> {
+            long began = System.nanoTime();
+            while (!stages.isDone() && !blocksLateStages(waiting)) {
+                long now = System.nanoTime();
+                if (Duration.ofNanos(Math.min(now - began, now - lateStageBeganNanos))
+                                .compareTo(patience)
+                        > 0) {
+                    return;
+                }
+                LockSupport.parkNanos(BETWEEN_LOOKS_NANOS);
+            }
+        };
+        return answer.handle((value, thrown) -> true)
+                .thenRunAsync(await, task -> new Thread(task, "tidewater-late-flush").start());
+    }
+
+    private static boolean blocksLateStages(Thread waiting) {
+        try {
+            ThreadInfo late = ManagementFactory.getThreadMXBean().getThreadInfo(runsLateStages.getId());
+            return late != null && late.getLockOwnerId() == waiting.getId();
+        } catch (RuntimeException | LinkageError hidden) {
+            return false;
+        }
     }
 
     /** The JVM calls this on the thread that is ending it, which will never return from a callback that it is in. */

@@ -69,6 +69,10 @@ public final class OpenWriters {
         return onClientsThread.getAsBoolean() || ExitHook.inLateStage();
     }
 
+    Duration patience() {
+        return patience;
+    }
+
     boolean guardsEnd() {
         return guardsEnd;
     }

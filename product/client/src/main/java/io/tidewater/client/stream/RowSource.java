@@ -1,6 +1,8 @@
 package io.tidewater.client.stream;
 
 import io.tidewater.api.Limits;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,6 +10,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one append, which are read only once, though those to come can be looked at. */
@@ -16,6 +19,19 @@ public final class RowSource implements Iterator<Map<String, ?>> {
 
     /** Roughly what a small object and the reference to it take. */
     private static final int OBJECT_BYTES = 32;
+
+    private static final Set<Class<?>> IMMUTABLE_NUMBERS = Set.of(
+            Byte.class,
+            Short.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class,
+            BigInteger.class,
+            BigDecimal.class);
+
+    /** No column takes it, so a row that cannot be copied whole is refused. */
+    private record TooManyValues() {}
 
     private record Copy(Map<String, ?> row, long bytes) {}
 
@@ -69,6 +85,48 @@ public final class RowSource implements Iterator<Map<String, ?>> {
         return new Copier().ofRow(row).row();
     }
 
+    /** Answers as a number such as an AtomicLong did, so that it is stored and typed as that would have been. */
+    private static final class FrozenNumber extends Number {
+        private static final long serialVersionUID = 1;
+
+        private final String text;
+        private final long asLong;
+        private final float asFloat;
+        private final double asDouble;
+
+        FrozenNumber(Number number) {
+            text = number.toString();
+            asLong = number.longValue();
+            asFloat = number.floatValue();
+            asDouble = number.doubleValue();
+        }
+
+        @Override
+        public int intValue() {
+            return (int) asLong;
+        }
+
+        @Override
+        public long longValue() {
+            return asLong;
+        }
+
+        @Override
+        public float floatValue() {
+            return asFloat;
+        }
+
+        @Override
+        public double doubleValue() {
+            return asDouble;
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
     private static final class Copier {
         private long bytes;
 
@@ -78,15 +136,19 @@ public final class RowSource implements Iterator<Map<String, ?>> {
         }
 
         private Map<?, ?> ofMap(Map<?, ?> map, int depth) {
-            var copy = new LinkedHashMap<Object, @Nullable Object>();
+            var copy = new LinkedHashMap<@Nullable Object, @Nullable Object>();
             bytes += 2 * OBJECT_BYTES;
-            map.forEach((key, value) -> copy.put(key, of(value, depth + 1)));
+            map.forEach(
+                    (key, value) -> copy.put(key instanceof String ? key : of(key, depth + 1), of(value, depth + 1)));
             return copy;
         }
 
+        @SuppressWarnings("UnnecessaryStringBuilder") // It is wanted for its identity.
         private @Nullable Object of(@Nullable Object value, int depth) {
             bytes += 2 * OBJECT_BYTES;
-            if (depth > Limits.MAX_NESTING || bytes > Limits.MAX_FILE_BATCH_BYTES) {
+            if (bytes > Limits.MAX_FILE_BATCH_BYTES) {
+                return new TooManyValues();
+            } else if (depth > Limits.MAX_NESTING) {
                 // It may hold itself. No batch takes such a row.
                 return value;
             } else if (value instanceof Map<?, ?> map) {
@@ -97,7 +159,10 @@ public final class RowSource implements Iterator<Map<String, ?>> {
                 return copy;
             } else if (value instanceof CharSequence text) {
                 bytes += text.length();
-                return text.toString();
+                // Two keys that spell the same must stay two.
+                return text instanceof String ? text : new StringBuilder(text);
+            } else if (value instanceof Number number && !IMMUTABLE_NUMBERS.contains(number.getClass())) {
+                return new FrozenNumber(number);
             } else if (value instanceof byte[] array) {
                 bytes += array.length;
                 return array.clone();

@@ -43,6 +43,9 @@ public final class StreamWriter {
     private long bufferedBytes;
     private CompletableFuture<Long> newest;
 
+    /** The same batch, without waiting for the application's stages of it. */
+    private CompletableFuture<Long> newestAnswer;
+
     /** The newest batch whose append did not wait for it, and how many such are under way. */
     private CompletableFuture<Long> newestOwed;
 
@@ -103,6 +106,7 @@ public final class StreamWriter {
         this.cursor = opened.cursor();
         this.newest = CompletableFuture.completedFuture(nextOffset);
         this.newestOwed = newest;
+        this.newestAnswer = newest;
     }
 
     public String name() {
@@ -242,12 +246,16 @@ public final class StreamWriter {
                             ? CompletableFuture.completedFuture(nextOffset)
                             : CompletableFuture.failedFuture(failure));
         }
-        return outcomeOf(newest);
+        return outcomeOf(newestBatch());
     }
 
     /** The same for the library's own waits, which say nothing of what the application knows. */
     synchronized CompletableFuture<Long> newestBatch() {
-        return newest;
+        if (newestOwed.isDone() || !writers.isTooLateToQueue() || writers.inCallback()) {
+            return newest;
+        }
+        CompletableFuture<Long> answer = newestAnswer;
+        return ExitHook.afterLateStages(answer, newestOwed, writers.patience()).thenCompose(ran -> answer);
     }
 
     synchronized CompletableFuture<Long> newestOwedBatch() {
@@ -345,8 +353,12 @@ public final class StreamWriter {
         }
     }
 
-    private synchronized void noteSwallowed(Stages.Refusal refusal) {
-        if (refusal.isNews() && !excused && (failure == null || --tellings <= 0)) {
+    private synchronized void noteSwallowed(Stages.Refusal refusal, boolean counted) {
+        if (!refusal.isNews() || excused) {
+            return;
+        }
+        tellings -= counted ? refusal.tellings() : 0;
+        if (failure == null || tellings <= 0) {
             unreported = refusal;
             track();
         }
@@ -397,7 +409,8 @@ public final class StreamWriter {
             unreported = new TidewaterException(ended.code(), "a callback appended, but " + ended.getMessage(), ended);
             track();
         }
-        throw new Stages.Refusal(ended, this::noteSwallowed, this::noteReported);
+        boolean counted = failure != null && !writers.inCallback();
+        throw new Stages.Refusal(ended, refusal -> noteSwallowed(refusal, counted), this::noteReported);
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
@@ -436,6 +449,8 @@ public final class StreamWriter {
             track();
             doubtedBefore = List.of();
             newest = acknowledged;
+            newestAnswer = answered.thenCompose(
+                    failed -> failed.map(CompletableFuture::<Long>failedFuture).orElse(stored));
             if (!late) {
                 newestOwed = acknowledged;
                 owedBatches++;
