@@ -96,6 +96,16 @@ class NewColumnsTest {
         }
     }
 
+    @Test
+    void numbersThatNoOneTypeHoldsDoNotBecomeText() {
+        assertThat(typeOf(new BigDecimal("1e-32"), new BigDecimal("87654321.25")))
+                .contains("decimal(38");
+
+        var found = new NewColumns(TABLE);
+        List.of("0.12345678901234567890123", "2e-45").forEach(found.member("x").orElseThrow()::seeNumber);
+        assertThat(found.result().orElseThrow().toString()).contains("decimal(38");
+    }
+
     private static String typeOf(Object... values) {
         var found = new NewColumns(TABLE);
         List.of(values).forEach(value -> found.see(Map.of("x", value)));

@@ -43,6 +43,9 @@ public final class TypeGuess {
     private final Set<Type> declared = new HashSet<>();
     private boolean undeclared;
 
+    /** Whether some value came as text, so that digits may be a code and no number. */
+    private boolean hasText;
+
     /** pandas marks a gap with it in a column of any type, so it only rules out the numbers that refuse it. */
     private boolean hasNaN;
 
@@ -58,6 +61,11 @@ public final class TypeGuess {
 
     /** Takes in a value whose spelling is all there is to go by. */
     public void see(String text) {
+        hasText = true;
+        seeSpelling(text);
+    }
+
+    private void seeSpelling(String text) {
         undeclared = true;
         if (!possible.isEmpty() || printedDoubles) {
             Set<Kind> kinds = kindsOf(text);
@@ -76,7 +84,7 @@ public final class TypeGuess {
 
     /** Takes in a value that was written as a number on purpose, so that 12E3 is no code. */
     public void seeNumber(String text) {
-        see(UNSIGNED_EXPONENT.matcher(text).replaceFirst("e+"));
+        seeSpelling(UNSIGNED_EXPONENT.matcher(text).replaceFirst("e+"));
     }
 
     /** Takes in a program's value, of a class that {@link Values} lists. A string is text, whatever it spells. */
@@ -128,6 +136,7 @@ public final class TypeGuess {
         possible.retainAll(other.possible);
         declared.addAll(other.declared);
         undeclared |= other.undeclared;
+        hasText |= other.hasText;
         hasNaN |= other.hasNaN;
         hasFloating |= other.hasFloating;
         hasDecimal |= other.hasDecimal;
@@ -146,16 +155,20 @@ public final class TypeGuess {
     }
 
     public Type type() {
-        return type(0);
+        return isText() ? Type.STRING : type(0);
     }
 
-    /** A decimal of amounts, unlike one of whole numbers, gets at least this scale if there is room. */
+    /**
+     * The type of a gained column. Numbers that no type keeps all of get a decimal, which refuses the misfits. A decimal of
+     * amounts, unlike one of whole numbers, gets at least this scale if there is room.
+     */
     Type type(int leastScale) {
         if (!undeclared && declared.size() <= 1) {
             return declared.stream().findAny().orElse(hasNaN ? Type.DOUBLE : Type.STRING);
         }
         Kind kind = kind();
-        if (kind != Kind.DECIMAL) {
+        boolean onlyNumbers = !hasText && possible.contains(Kind.DECIMAL);
+        if (kind != Kind.DECIMAL && !(kind == Kind.STRING && onlyNumbers)) {
             return new Type.Simple(kind);
         }
         int wanted = scale > 0 || hasFloating || hasDecimal ? Math.max(scale, leastScale) : 0;
