@@ -324,3 +324,19 @@ def test_two_hard_links_are_refused_unless_their_folders_tell_them_apart(cluster
 
     place("out/dt=2026-09-01/latest.csv").hardlink_to("out/dt=2026-09-01/a.csv")
     assert "are links to one file" in refusal(cluster, "out")
+
+
+def test_a_link_hides_no_copy_and_is_none(cluster: Cluster) -> None:
+    save("out/x.csv", 1)
+    place("out/a.csv").symlink_to("x.csv")
+    place("out/x (1).csv").symlink_to("x.csv")
+    assert load(cluster, "out") == [(1, None)]
+
+    place("out/x.csv.gz").write_bytes(gzip.compress(b"id\n1\n"))
+    assert "may be a copy of" in refusal(cluster, "out")
+
+
+def test_equal_numbered_copies_are_refused_without_their_original(cluster: Cluster) -> None:
+    save("out/x (1).csv", 1)
+    save("out/x (2).csv", 1)
+    assert "may be a copy of" in refusal(cluster, "out")

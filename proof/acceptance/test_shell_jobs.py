@@ -129,3 +129,19 @@ def test_a_folder_under_a_former_name_is_refused(
     (folder / "part.csv").write_text("id,ordered\n3,7\n")
     cluster.run("append", table, tmp_path, *flags)
     assert stored(cluster, table) == [*FIRST_ROWS, (3, 7, None)]
+
+
+@pytest.mark.parametrize("name", ["ordered", "added"])
+def test_so_is_one_under_a_name_that_came_after_the_handle(
+    cluster: Cluster, table: str, tmp_path: Path, name: str
+) -> None:
+    handle = opened(cluster, table)
+    cluster.run("table", "rename-column", table, "day", "ordered")
+    cluster.run("table", "add-column", table, "added", "int")
+    (tmp_path / f"{name}=7").mkdir()
+    (tmp_path / f"{name}=7/part.csv").write_text("id\n3\n")
+    words = ["transaction", "commit", table, "job", str(tmp_path), "--handle"]
+
+    assert b"open the transaction again" in cluster.run(*words, handle, expect=1).stderr
+    cluster.run(*words, opened(cluster, table))
+    assert cluster.count(table, "--where", f"{name} = 7") == cluster.count(table, "--where", "id = 3") == 1

@@ -30,6 +30,7 @@ def test_no_route_takes_a_stream_without_its_end(tw: Client, cluster: Cluster, r
         route = route.format(post(cluster, f"/{table}/{route.rpartition('/')[0]}/open")["handle"])
     body = io.BytesIO()
     with pa.ipc.new_stream(body, rows.schema) as writer:
+        assert post(cluster, f"/{table}/{route}", b"", ARROW).get("code") in ("bad_rows", "bad_request")
         writer.write_table(rows)
         assert "no end marker" in post(cluster, f"/{table}/{route}", body.getvalue(), ARROW).get("message", "")
 
@@ -45,6 +46,7 @@ def test_a_files_columns_may_be_read_in_unequal_chunks(monkeypatch: pytest.Monke
         return pa.field(column.field.name, kind, metadata={"PARQUET:field_id": column.id})
 
     rows = pa.table([pa.chunked_array([["a"], ["b"]]), [[1], [2, 3]]], pa.schema(map(stored, wanted)))
-    monkeypatch.setattr(_parquet, "open_file", lambda _: SimpleNamespace(read=lambda **_: rows))
+    monkeypatch.setattr(_parquet, "open_file", lambda _: SimpleNamespace(read=lambda **_: rows, metadata=None))
+    monkeypatch.setattr(_parquet, "chunks_of", lambda _: [])
 
     assert pa.Table.from_batches(_parquet.decode(b"", wanted, schema)).to_pylist() == rows.to_pylist()

@@ -1,11 +1,12 @@
 """Arrow keeps an evenly spaced index of pandas' only as a note in its schema."""
 
+from contextlib import suppress
 from uuid import uuid4
 
 import pandas
 import pyarrow as pa
 import pytest
-from conftest import Cluster
+from conftest import Cluster, known
 from test_values import post
 
 from tidewater import Client, TidewaterError
@@ -74,3 +75,20 @@ def test_a_table_that_would_gain_the_column_refuses_the_note(tw: Client, cluster
     for route in ("rows", "parts"):
         reply = post(cluster, f"/{table}/{route}", body.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream")
         assert "preserve_index=True" in reply.get("message", "")
+
+
+@known("N325: a note is judged by current names, and by what the writer remembers of the table's rules")
+@pytest.mark.parametrize("change", ["renamed", "gains since"])
+def test_a_note_is_refused_after_a_change_to_the_table(tw: Client, change: str) -> None:
+    table = create(tw, {"v": "string"} | ({"id": "int64"} if change == "renamed" else {}))
+    if change == "renamed":
+        tw.rename_column(table, "id", "number")
+
+    with tw.stream(table, "job") as stream:
+        if change == "gains since":
+            tw.gain_columns(table)
+        with suppress(TidewaterError):
+            stream.append(pa.Table.from_pandas(FRAME))
+
+    if tw.scan(table).count():
+        pytest.fail("the rows were stored without their ids")

@@ -1,6 +1,9 @@
 package io.tidewater.cli.rows;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
@@ -20,6 +23,21 @@ record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal ter
         TableDefinition table = GainedColumns.of(known, inputs, session, notes);
         notes.ofIdleFolders(inputs, table.schema());
         return table;
+    }
+
+    /** A load in the names that a handle knows would ignore such a folder, and leave its column null. */
+    void refuseFoldersOfLaterNames(TableDefinition known, TableDefinition now) {
+        var since = new SchemaHistory(now.history().schemas().subList(known.schemaId(), now.schemaId() + 1));
+        for (Input input : inputs) {
+            for (String name : input.folders().unusedBy(known.schema())) {
+                if (since.columnOnceCalled(name).isPresent()) {
+                    throw new TidewaterException(
+                            ErrorCode.SCHEMA_CONFLICT,
+                            "folders named " + name
+                                    + "=... use a column name that is newer than the handle: open the transaction again, and go by its cursor");
+                }
+            }
+        }
     }
 
     /** Gives every row to a transaction or a part, and returns their count. */

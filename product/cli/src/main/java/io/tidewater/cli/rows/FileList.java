@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ final class FileList {
             notes.accept("names that start with . or _ are left out: " + named(List.copyOf(list.leftOut)));
         }
         List<Path> distinct = Links.withoutAliases(files);
-        refuseStrayCopies(distinct);
+        refuseStrayCopies(files);
         return distinct;
     }
 
@@ -92,17 +93,22 @@ final class FileList {
         var byOriginal = new LinkedHashMap<Path, Path>();
         for (Path file : files.stream().sorted().toList()) {
             Path other = file.toFile().length() == 0 ? null : byOriginal.putIfAbsent(without(COPY, file), file);
-            if (other != null) {
+            if (other != null && !areOne(file, other)) {
                 throw mayBeACopy(file, other);
             }
         }
+        var bySeries = new HashMap<>(byOriginal);
         for (var each : byOriginal.entrySet()) {
             Path file = each.getValue();
-            Path other = byOriginal.getOrDefault(without(NUMBERING, each.getKey()), file);
-            if (!other.equals(file) && Files.mismatch(file, other) < 0) {
+            Path other = bySeries.computeIfAbsent(without(NUMBERING, each.getKey()), _ -> file);
+            if (!areOne(file, other) && Files.mismatch(file, other) < 0) {
                 throw mayBeACopy(file, other);
             }
         }
+    }
+
+    private static boolean areOne(Path file, Path other) throws IOException {
+        return file.equals(other) || file.toRealPath().equals(other.toRealPath());
     }
 
     private static Path without(Pattern addition, Path file) {

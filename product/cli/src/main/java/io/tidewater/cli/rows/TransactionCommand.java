@@ -181,6 +181,7 @@ public final class TransactionCommand implements Group {
                 }
             }
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
+            load.refuseFoldersOfLaterNames(known, now);
             TableDefinition definition = load.prepare(known);
             TransactionWriter out = session.transactions().resume(definition, of.name, next);
             long rows = load.send(out.table(), out::appendEncoded);

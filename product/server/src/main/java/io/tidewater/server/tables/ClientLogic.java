@@ -67,7 +67,12 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
             Function<TableDefinition, CompletableFuture<T>> send) {
         Function<TableDefinition, T> sendIn = table -> exchange.await(
                 exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
-        if (formatOf(exchange) == RowFormat.ARROW && rows.length > 0) {
+        if (formatOf(exchange) == RowFormat.ARROW) {
+            if (rows.length == 0) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_ROWS,
+                        "the Arrow stream is empty, and has no end marker: its producer may have died. To send no rows, leave out the content type");
+            }
             exchange.await(CompletableFuture.runAsync(
                     () -> ArrowReader.checkBody(rows, known.rules().gainsColumns()), bulk));
         }
