@@ -12,6 +12,7 @@ from datetime import UTC, datetime
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from random import Random
+from unittest.mock import patch
 
 import pytest
 import tidewater
@@ -240,3 +241,31 @@ def test_a_signed_url_ends_with_its_token(secured: Secured) -> None:
     still_works = answers(url)
     with the_fault():
         assert not still_works
+
+
+@known("Only the first certificate's date is checked")
+def test_a_chain_with_an_expired_authority_is_not_taken_up(secured: Secured) -> None:
+    with patch("trustme.DEFAULT_EXPIRY", datetime(2001, 2, 3, tzinfo=UTC)):
+        authority = trustme.CA().create_child_ca()
+    issued = authority.issue_cert("127.0.0.1")
+    (secured.folder / "tls-cert").write_bytes(b"".join(pem.bytes() for pem in issued.cert_chain_pems))
+    issued.private_key_pem.write_to_path(secured.folder / "tls-key")
+    wait_until(lambda: re.search("Reloaded|expired at", secured.log()), "the node to judge the files")
+
+    with the_fault():
+        assert "Reloaded" not in secured.log()
+
+
+@known("A token's beginning is looked for only in the last text")
+def test_a_tokens_file_that_stops_twice_admits_no_part_of_a_token(secured: Secured) -> None:
+    tokens = secured.folder / "tokens-file"
+    whole = tokens.read_text()
+    tokens.write_text(whole.splitlines()[0])
+    secured.await_log("Reloaded", "tokens-file")
+    tokens.write_text(whole[:-2])
+    wait_until(lambda: len(re.findall("Reloaded|within a token", secured.log())) > 1, "the node to judge the file")
+
+    with secured.client(OLD[:-2]) as part:
+        refused = is_refused(part)
+    with the_fault():
+        assert refused

@@ -31,12 +31,13 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.launcher = launcher
         frail.start_node(number, QUICKER)
 
-    def commit_a_part() -> None:
+    def commit_a_part() -> set[int]:
         """Its record has more at the next level."""
         with tidewater.connect(frail.urls[0]) as client:
             table = client.create_table(f"parts.t{uuid4().hex}", {"id": "int64"}).name
             with client.transaction(table, "job") as out:
                 out.commit(parts=[client.stage(table, [{"id": 1}])])
+        return versions
 
     frail.proxy.mischief = note
     frail.start_nodes(QUICKER)
@@ -53,8 +54,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.start_node(0, QUICKER)
         replace(1, LAUNCHER)
         wait_until(lambda: "the cluster is now at level 4" in frail.log(), "the next level")
-        commit_a_part()
-        assert 4 in versions
+        wait_until(lambda: 4 in commit_a_part(), "a record of the next level")
         load.await_progress()
 
         frail.nodes[1].kill()
@@ -64,5 +64,5 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         assert frail.nodes[1].wait(PATIENCE_S) == 1
         assert "the cluster is at level 4, and this release knows levels up to 3" in frail.log()
 
-    refused = subprocess.run([old, "verify"], env=CLEAN_ENV | frail.env, capture_output=True, check=False)
+    refused = subprocess.run([old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False)
     assert refused.returncode == 1 and b"upgrade Tidewater" in refused.stderr

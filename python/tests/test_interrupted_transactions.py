@@ -9,6 +9,7 @@ from uuid import uuid4
 import pandas as pd
 import pyarrow as pa
 import pytest
+from conftest import known
 from test_signals import Preempted, preempt, with_signal
 
 from tidewater import Client, TidewaterError, Transaction, _parts
@@ -128,3 +129,15 @@ def test_a_signal_that_raises_stop_iteration_drops_no_row(tw: Client, table: str
             break
 
     assert tw.scan(table).count() == 3 * whole
+
+
+@known("a Series whose labels are not all text is taken for a Series of rows")
+def test_a_series_with_other_labels_is_not_set_aside_cell_by_cell(tw: Client, table: str) -> None:
+    rejected: list[object] = []
+    out = tw.transaction(table, "job", on_rejected=lambda row, _: rejected.append(row))
+
+    with suppress(TypeError):
+        out.append([pd.Series({"id": 1, 0: "a"})])
+
+    if len(rejected) > 1:
+        pytest.fail("the handler got cells")

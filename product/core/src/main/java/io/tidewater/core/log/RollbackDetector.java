@@ -173,8 +173,7 @@ final class RollbackDetector {
     }
 
     private CompletableFuture<Void> noted(CompletableFuture<Void> reading) {
-        boolean afterFirst = firstStoredNanos != null;
-        return reading.thenRun(() -> linkSeen = afterFirst);
+        return firstStoredNanos == null ? reading : reading.thenRun(() -> linkSeen = true);
     }
 
     private boolean hasStoodEmpty() {

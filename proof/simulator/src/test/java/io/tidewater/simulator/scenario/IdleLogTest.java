@@ -10,6 +10,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -76,6 +77,26 @@ class IdleLogTest {
         story.await(story.newClient().open(ORDERS, "job"));
         var refused = fenced.append(3);
         story.until(refused::isCompletedExceptionally);
+
+        assertLogsEmptyInTime();
+    }
+
+    @Test
+    void refusedRowsLeaveThoughSnapshotsHadBeenFailingAndTheNodesThenRestart() {
+        Client.Writer fenced = story.open("job");
+        story.await(story.newClient().open(ORDERS, "job"));
+        var failing = story.when(request -> request.puts() && request.key().contains("/snapshots/"), Fate.FAILS);
+        story.checkpoint();
+        story.pass(3 * PACK_SECONDS);
+        story.until(fenced.append(3)::isCompletedExceptionally);
+        story.pass(3 * PACK_SECONDS);
+        failing.lift();
+        story.until(() -> story.count(Count.SNAPSHOTS) >= TABLETS);
+        story.cluster.machines().forEach(machine -> {
+            machine.kill();
+            machine.start();
+        });
+        story.pass(10);
 
         assertLogsEmptyInTime();
     }

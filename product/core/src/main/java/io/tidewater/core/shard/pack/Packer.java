@@ -153,7 +153,7 @@ public final class Packer {
                         && (trimming != null
                                 || manifest.rowlessFrom() > snapshotPosition
                                 || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
-            return hasRows || trimming != null || manifest.rowlessFrom() <= snapshotPosition ? pack() : eraseRows();
+            return hasRows || manifest.rowlessFrom() <= snapshotPosition ? pack() : eraseRows();
         }
         dueNanos += due ? interval : 0;
         return due && mayBeUntrimmed ? finishTrim() : Futures.done();
