@@ -8,3 +8,5 @@ Found by an independent model-run test of the clients. The manual says that it i
 A job that relied on it must cast the column.
 
 **Test.** `test_declared_text.py`, which failed first.
+
+**Open.** A later independent model-run test found that a Polars frame with an `Int128` column still has its text read as numbers. No fix was tried. `test_known_frames.py` has it as an expected failure.
