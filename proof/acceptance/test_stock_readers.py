@@ -25,7 +25,6 @@ from pyiceberg.table.snapshots import Snapshot
 from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
-from receipts import readable_checkpoint
 from tidewater import Client, Receipt
 
 import filter_model as model
@@ -95,6 +94,20 @@ def read(engine: str, spark: SparkSession) -> Reader:
 
 def create(tw: Client, schema: pa.Schema, **options: Any) -> str:
     return tw.create_table(f"stock.t{len(tw.list_tables('stock'))}", schema, **options).name
+
+
+def readable_checkpoint(tw: Client, table: str) -> Receipt:
+    """Stricter than the example's: it gives up in time, and only a change of columns excuses a withheld location."""
+    receipts: list[Receipt] = []
+
+    def is_given() -> bool:
+        receipts.append(tw.checkpoint(table))
+        withheld = receipts[-1].metadata_location.startswith("checkpoint-again://")
+        assert not withheld or tw.describe_table(table).schema_id > 0, f"{table} is withheld, yet no column has changed"
+        return not withheld
+
+    wait_until(is_given, f"a receipt of {table} that stock readers may use")
+    return receipts[-1]
 
 
 def store(tw: Client, table: str, rows: list[Row], stream: str = "job") -> Receipt:
