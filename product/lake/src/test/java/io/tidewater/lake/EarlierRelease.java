@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.Commit;
@@ -57,11 +58,28 @@ final class EarlierRelease {
         publish(table, merge, written.upload(), written.manifest());
     }
 
-    private static void publish(TestTable table, Merge merge, Upload upload, Manifest manifest) {
+    /** A change of columns that adds no snapshot. */
+    static void alter(TestTable table, Schema schema) {
+        table.definition = table.definition.withSchema(schema);
+        table.publish(commitsOf(table)
+                .after(
+                        table.base,
+                        table.definition,
+                        table.nextPrefix(),
+                        table.nowMillis,
+                        commit -> commit.finish(false))
+                .join());
+    }
+
+    private static Commit.Factory commitsOf(TestTable table) {
         var store = new LakeStore(table.store);
-        var commits = new Commit.Factory(
+        return new Commit.Factory(
                 store, new VersionCache(store, Runnable::run, 1 << 20), new PartitionSpecs(), Runnable::run);
-        table.publish(commits.after(table.base, table.definition, table.nextPrefix(), table.nowMillis, commit -> {
+    }
+
+    private static void publish(TestTable table, Merge merge, Upload upload, Manifest manifest) {
+        table.publish(commitsOf(table)
+                .after(table.base, table.definition, table.nextPrefix(), table.nowMillis, commit -> {
                     commit.include(upload);
                     var summary = commit.parentSummary().afterAppend(List.of(merge), Amount.ofEncoded(merge.files()));
                     commit.addSnapshot(1, List.of(), List.of(manifest), summary);

@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
@@ -10,6 +11,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
@@ -20,6 +22,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +35,8 @@ import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Stock readers misread files that lack a column, and some that earlier releases wrote. */
 class OutdatedFilesTest {
@@ -432,6 +437,104 @@ class OutdatedFilesTest {
         table.finish(table.startRewrite());
 
         assertThat(table.store.objects.keySet()).noneMatch(key -> key.endsWith(".parquet"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2", "3"})
+    void norTheFilesThatItWasToBeJoinedWith(int commits) {
+        var table = new TestTable("id long, part int", "part");
+        for (int commit = 0; commit < commits; commit++) {
+            table.append(rows(table, 2));
+        }
+        String key = keysOf(table).getFirst();
+        byte[] bytes = table.store.objects.remove(key);
+        table.alter(table.schema().addColumn("status", Type.STRING));
+
+        assertThatThrownBy(table::maintain).hasMessageContaining(key);
+        assertThat(keysOf(table)).filteredOn(name -> name.contains("-s0-")).containsExactly(key);
+
+        table.store.objects.put(key, bytes);
+        table.maintain();
+
+        assertThat(highestIds(table)).containsOnly(3);
+        assertThat(table.stock().rows()).hasSize(2 * commits).doesNotHaveDuplicates();
+        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
+    }
+
+    @Test
+    void aSmallMergeOfAMuchNarrowerWriterLeavesTheTableReadable() {
+        var table = afterAMergeOfNarrowRows(1000, 150);
+
+        assertThat(table.lake.mayBeMisread(table.definition, table.base)).isFalse();
+        assertThat(highestIds(table)).containsOnly(table.schema().highestId());
+        assertThat(table.stock().rows()).hasSize(1000).containsExactlyInAnyOrderElementsOf(table.rows());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A large merge pads few columns", withExceptions = MultipleFailuresError.class)
+    void soDoesALargeOne() {
+        var table = afterAMergeOfNarrowRows(100_000, 40);
+
+        assertSoftly(fault -> fault.assertThat(table.lake.mayBeMisread(table.definition, table.base))
+                .isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(value = "No merge pads hundreds of columns", withExceptions = MultipleFailuresError.class)
+    void andOneThatLacksHundredsOfColumns() {
+        var table = afterAMergeOfNarrowRows(1, 1000);
+
+        assertSoftly(fault -> fault.assertThat(table.lake.mayBeMisread(table.definition, table.base))
+                .isFalse());
+    }
+
+    private static TestTable afterAMergeOfNarrowRows(int rows, int addedFields) {
+        var table = new TestTable("id long, part int", "part");
+        List<Block> late = table.packed(Rows.of(table.schema(), rows, id -> List.of(id, id % 10)));
+        table.alter(table.schema().addColumn("many", fields(addedFields)));
+        table.maintain();
+        table.appendBlocks(late);
+        return table;
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a commit adds a snapshot", withExceptions = MultipleFailuresError.class)
+    void aListThatAnEarlierReleaseAddedReachesTheSnapshotOfAnIdleTable() {
+        var table = new TestTable("id int");
+        table.append(Rows.of(table.schema(), 1, List::of));
+        EarlierRelease.alter(table, table.schema().addColumn("tags", Type.parse("list<string>")));
+        assertThat(table.stock().table.schema().schemaId()).isOne();
+
+        renew(table);
+
+        assertSoftly(
+                fault -> fault.assertThat(table.stock().table.currentSnapshot().schemaId())
+                        .isOne());
+    }
+
+    @Test
+    void eitherOfTwoLostFilesIsWrittenAgainOnceItIsBack() {
+        assertThat(rowsRewrittenAfterPuttingBack(0)).isOne();
+        assertThat(rowsRewrittenAfterPuttingBack(1)).isOne();
+    }
+
+    /** One of two lost files, which differ in their partitioning. */
+    private long rowsRewrittenAfterPuttingBack(int which) {
+        var table = new TestTable("id long, part int", "part");
+        table.append(rows(table, 1));
+        table.change(new DefinitionChange.PartitionBy(List.of("id")));
+        table.append(rows(table, 1));
+        List<String> keys = keysOf(table);
+        List<byte[]> lost = keys.stream().map(table.store.objects::remove).toList();
+        table.alter(table.schema().addColumn("status", Type.STRING));
+        assertThatThrownBy(table::maintain).hasMessageContaining("missing");
+
+        table.store.objects.put(keys.get(which), lost.get(which));
+        for (int attempt = 0; attempt < 20; attempt++) {
+            table.advance(Duration.ofMinutes(1));
+            assertThatThrownBy(table::maintain).hasMessageContaining("missing");
+        }
+        return table.rewrittenRows;
     }
 
     private static Upkeep upkeepIfNamed(TestTable table, String stem) {

@@ -67,7 +67,7 @@ final class Compaction {
         this.renewed = Policy.filesToRenew(outdated, plan);
     }
 
-    /** A damaged file that would only be renewed is left out, so that it does not stop the table's maintenance. */
+    /** A damaged file that is outdated is left out, so that it does not stop the table's maintenance. */
     CompletableFuture<?> fetch() {
         return LakeStore.inTurns(
                 Stream.concat(plan.inputs().stream(), renewed.stream().filter(Policy::isReadWhole))
@@ -76,7 +76,7 @@ final class Compaction {
                         .thenApply(bytes -> contents.put(file.location(), bytes) == null)
                         .exceptionally(failure -> {
                             TidewaterException cause = TidewaterException.from(failure);
-                            if (cause.code() != ErrorCode.CORRUPT || !renewed.contains(file)) {
+                            if (cause.code() != ErrorCode.CORRUPT || !outdated.contains(file)) {
                                 throw cause;
                             }
                             unread.put(file.location(), cause);
@@ -92,7 +92,13 @@ final class Compaction {
                 : FileSchemas.widthOf(held(file).parseFooter().storedSchema()));
         CompletableFuture<Void> joined = Futures.done();
         for (List<DataFile> planned : plan.groups()) {
-            for (List<DataFile> group : widths.divide(planned)) {
+            List<DataFile> sound = planned.stream()
+                    .filter(file -> !unread.containsKey(file.location()))
+                    .toList();
+            if (sound.size() < 2) {
+                continue;
+            }
+            for (List<DataFile> group : widths.divide(sound)) {
                 joined = joined.thenComposeAsync(_ -> join(group, rewriter), executor);
             }
         }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,10 +92,10 @@ public final class Policy {
     }
 
     /** What a round only lists again, before any is folded: stale manifests, or ones that would outgrow a round. */
-    static List<Manifest> manifestsToRelist(TableDefinition table, List<Manifest> all) {
+    static List<Manifest> manifestsToRelist(TableDefinition table, List<Manifest> all, long nowMillis) {
         List<Manifest> stale = StaleManifests.among(all, table);
         List<Manifest> wanted = stale.isEmpty()
-                ? manifestsToFold(table, all).stream()
+                ? manifestsToFold(table, all, nowMillis).stream()
                         .filter(manifest -> StaleManifests.growthOf(manifest, table) > WORKING_MANIFEST_BYTES)
                         .toList()
                 : stale;
@@ -122,7 +123,7 @@ public final class Policy {
     }
 
     /** {@link Shelves} that are due, or else the working manifest, the oldest fresh ones that fit in a round, and one with outdated or else unsorted files if those have none. */
-    static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all) {
+    static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all, long nowMillis) {
         List<Manifest> shelves = Shelves.toFold(all);
         if (!shelves.isEmpty()) {
             return Stream.concat(
@@ -131,7 +132,7 @@ public final class Policy {
                             all.stream().filter(manifest -> manifest.files() == 0))
                     .toList();
         }
-        List<Manifest> outdated = nextToRenew(table, all);
+        List<Manifest> outdated = nextToRenew(table, all, nowMillis);
         var wanted = outdated.stream().map(Manifest::path).collect(Collectors.toSet());
         UnaryOperator<List<Manifest>> toRenew = some -> some.stream()
                 .filter(manifest -> wanted.contains(manifest.path()))
@@ -154,11 +155,15 @@ public final class Policy {
         return chosen;
     }
 
-    private static List<Manifest> nextToRenew(TableDefinition table, List<Manifest> all) {
+    /** A round that fails leaves no trace, so the time draws among those set aside, lest one keep the rest waiting. */
+    private static List<Manifest> nextToRenew(TableDefinition table, List<Manifest> all, long nowMillis) {
         return Stream.of(all.stream().filter(manifest -> !isAside(manifest)).toList(), all)
                 .flatMap(some -> Stream.of(StaleManifests.withOutdatedFiles(some, table), unsorted(table, some)))
                 .filter(some -> !some.isEmpty())
                 .findFirst()
+                .map(some -> isAside(some.getFirst())
+                        ? List.of(some.get(new SplittableRandom(nowMillis).nextInt(some.size())))
+                        : some)
                 .orElse(List.of());
     }
 

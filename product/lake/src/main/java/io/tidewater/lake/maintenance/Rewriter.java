@@ -57,12 +57,12 @@ public final class Rewriter {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
         }
-        List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests());
+        List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests(), nowMillis);
         if (!relisted.isEmpty()) {
             return relist(table, specs, metadata, relisted, keyPrefix, nowMillis, sink)
                     .thenApply(round -> round);
         }
-        List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
+        List<Manifest> folded = Policy.manifestsToFold(table, base.manifests(), nowMillis);
         int specId =
                 folded.isEmpty() ? specs.current().specId() : folded.getFirst().partitionSpecId();
         var round = new Round(table, specs.byId(specId), metadata, folded, keyPrefix, nowMillis);
