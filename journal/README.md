@@ -243,6 +243,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
+- [Verdicts on the tests that were loosened before 0.4](decisions/testing/verdicts-on-loosened-tests.md)
 
 ## Bugs
 
@@ -286,6 +287,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A used handle's commit got 200 if its further rows were all null](bugs/shard/n207-a-used-handle-dropped-rows-of-nulls.md)
 - [N271: A hand-over between nodes whose clocks differed held deletions up for that long](bugs/shard/n271-hand-over-between-clocks.md)
 - [N281: After a commit without rows, a node wrote level 4 into a cluster at level 3](bugs/shard/n281-empty-commit-writes-level-4.md)
+- [N333: A retried snapshot could leave a deleted row in an idle log](bugs/shard/n333-retried-snapshot-keeps-rows.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
 - [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
@@ -410,6 +412,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N201: a file that was missing during a rewrite was never rewritten](bugs/lake/n201-a-file-that-is-put-back.md)
 - [N202: fields added inside a very long list make its row unreadable](bugs/lake/n202-fields-added-inside-a-long-list.md)
 - [N206: a damaged page header gave wrong values](bugs/lake/n206-damaged-page-header.md)
+- [N292: one lost small file stopped the rewrite of the others](bugs/lake/n292-a-lost-file-in-a-join.md)
+- [N293: a file that was put back waited for another that was still lost](bugs/lake/n293-a-file-waits-for-a-lost-one.md)
 - [A scan of 300 rows waited 18 s behind other readers, if its table had a list](bugs/lake/small-scans-wait-for-tables-with-lists.md)
 
 ### Stock readers
@@ -438,6 +442,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N65: Polars fails on filters on some fields of structs](bugs/readers/n65-polars-struct-filters.md)
 - [N147: PyIceberg filters an earlier snapshot by the present columns](bugs/readers/n147-time-travel-by-a-reused-name.md)
 - [N148: Polars panicked after a list or map was added](bugs/readers/n148-snapshot-without-the-new-list.md)
+- [N291: a writer from before a change of columns kept PyIceberg and Polars out](bugs/readers/n291-an-old-writer-keeps-readers-out.md)
+- [N294: Polars still panics on an idle table to which 0.3.0 added a list](bugs/readers/n294-a-list-added-before-the-upgrade.md)
 - [PyIceberg's `not like` skips a truncated partition](bugs/readers/not-like-skips-a-truncated-partition.md)
 - [Spark and PyIceberg gave the rows of a null partition for `!=`](bugs/readers/null-partition-is-unequal.md)
 - [Two fixes overlooked that release 0.1 listed required fields in optional structs](bugs/readers/required-fields-of-release-01.md)
@@ -529,6 +535,24 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N261: A Python client got `bad_request` if its token arrived while it dialled](bugs/clients/n261-dial-as-a-token-arrives.md)
 - [N273: A signal handler's `StopIteration` made a transaction drop one row](bugs/clients/n273-stop-iteration-drops-a-row.md)
 - [N274: A Series row with categorical labels was still taken apart](bugs/clients/n274-series-with-categorical-labels.md)
+- [N301: With `auto.offset.reset=latest`, the Kafka sink skipped its first records](bugs/clients/n301-kafka-latest.md)
+- [N302: The Kafka sink missed an unclean election if a marker had its last record's offset](bugs/clients/n302-kafka-election-behind-a-marker.md)
+- [N303: The Kafka sink discarded the values of a column that took a dropped column's name](bugs/clients/n303-kafka-readded-column.md)
+- [N304: Flink 2.2's batch jobs were refused if a checkpoint interval was set](bugs/clients/n304-flink-batch-refused.md)
+- [N305: One Kafka partition without a leader stopped a task's others](bugs/clients/n305-kafka-leaderless-partition.md)
+- [N306: Upgrading the Kafka sink brought a dropped table back](bugs/clients/n306-kafka-dropped-table-returns.md)
+- [N307, N308: The Kafka sink mixed up similar names, and refused one number under two names](bugs/clients/n307-n308-kafka-two-names.md)
+- [N309: Running jobs missed a widening after a drop, and a Flink job of 0.3 failed on the new jar](bugs/clients/n309-engines-widening-and-new-jar.md)
+- [A shell commit ignored a folder under a column's new name (N322)](bugs/clients/n322-folder-newer-than-the-handle.md)
+- [Numbers gained a string column (N324)](bugs/clients/n324-numbers-gain-text.md)
+- [A noted pandas index is still dropped in two cases (N325)](bugs/clients/n325-noted-index-after-a-change.md)
+- [Reading ahead stored a counter's last value in every row (N326)](bugs/clients/n326-read-ahead-shares-values.md)
+- [The Java client kept the results of finished stages (N327)](bugs/clients/n327-finished-stages-are-kept.md)
+- [A fenced Java writer could still exit 0 (N328)](bugs/clients/n328-fenced-stages-exit-well.md)
+- [A shutdown hook's close returned before earlier callbacks had run (N329)](bugs/clients/n329-hooks-close-overtakes-stages.md)
+- [N331: A handler's `StopIteration` still dropped one row](bugs/clients/n331-generators-do-not-guard-every-jump.md)
+- [N332: A handler's `StopIteration` left parts out of a commit, and cut lists short](bugs/clients/n332-stop-iteration-elsewhere.md)
+- [N336: A Series row whose labels are not all text is set aside cell by cell](bugs/clients/n336-series-with-other-labels.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -593,6 +617,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Two hard links to one file were both loaded (N227)](bugs/loading/n227-hard-link-loads-twice.md)
 - [pandas' default JSON gained a struct with a field for each row (N229)](bugs/loading/n229-pandas-json-gains-structs.md)
 - [A row whose only values were `{}` got 200 and was not stored (N230)](bugs/loading/n230-empty-object-stores-nothing.md)
+- [A symbolic link hid a gzipped copy (N323)](bugs/loading/n323-link-hides-a-copy.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -641,6 +666,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Commits, parts and appends over HTTP took an Arrow stream that was cut short (N225)](bugs/server/n225-cut-arrow-stream-commits.md)
 - [N247: A bad `tls-ca` file was said to be ignored, but made a node refuse clients](bugs/server/n247-bad-ca-file-refuses-clients.md)
 - [N248: With a `url-life` of over seven days, the store refused every signed URL](bugs/server/n248-long-url-life.md)
+- [An empty Arrow body committed, and replaced rows with none (N321)](bugs/server/n321-empty-arrow-body-commits.md)
+- [N334: A chain with an expired authority is taken up](bugs/server/n334-expired-intermediate.md)
+- [N335: A tokens file that stalls twice admits the beginning of a token](bugs/server/n335-tokens-file-stops-twice.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [Posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)

@@ -4,7 +4,7 @@
 
 **Cause.** A retry skipped the empty object that keeps a snapshot off a position with rows. The next owner does not read that position, so it never learnt of them.
 
-**Fix.** A retry takes the same steps as a first try, which costs an empty log object for each failed snapshot.
+**Fix.** A retry takes the same steps as a first try if the log ends with rows. Taking them at every retry failed `LostLogTest`: an idle owner then wrote to a log that had lost objects, and gave the shard up.
 
 Those steps also write an empty object after the snapshot. N111's first fix lacked it, and `StandbyTest` failed: with nothing after a snapshot, an heir must fetch the snapshot to check its state.
 

@@ -153,7 +153,9 @@ public final class Packer {
                         && (trimming != null
                                 || manifest.rowlessFrom() > snapshotPosition
                                 || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
-            return hasRows || manifest.rowlessFrom() <= snapshotPosition ? pack() : eraseRows();
+            // While snapshots fail, the log is written to only if its last object has rows.
+            long covered = trimming == null ? snapshotPosition : manifest.position();
+            return hasRows || manifest.rowlessFrom() <= covered ? pack() : eraseRows();
         }
         dueNanos += due ? interval : 0;
         return due && mayBeUntrimmed ? finishTrim() : Futures.done();
