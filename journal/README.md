@@ -553,6 +553,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N331: A handler's `StopIteration` still dropped one row](bugs/clients/n331-generators-do-not-guard-every-jump.md)
 - [N332: A handler's `StopIteration` left parts out of a commit, and cut lists short](bugs/clients/n332-stop-iteration-elsewhere.md)
 - [N336: A Series row whose labels are not all text is set aside cell by cell](bugs/clients/n336-series-with-other-labels.md)
+- [N341: A running Kafka task still fills the renamed column after another takes its name](bugs/clients/n341-kafka-name-taken-after-a-rename.md)
+- [N342: A clean election undoes an operator's skip in the Kafka sink](bugs/clients/n342-kafka-clean-election-undoes-a-skip.md)
+- [N343: With `auto.offset.reset=latest`, the Kafka sink skips a remade topic's first records](bugs/clients/n343-kafka-latest-with-a-remade-topic.md)
+- [N344: The Flink sink calls a job's row function twice for one record](bugs/clients/n344-flink-row-function-runs-twice.md)
+- [N345: The Kafka sink refuses nested bytes under both names of a renamed column](bugs/clients/n345-kafka-both-names-with-nested-bytes.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)

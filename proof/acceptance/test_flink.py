@@ -284,6 +284,32 @@ def test_a_running_job_sees_a_widening_that_follows_a_drop(
     assert clicks.stored() == [*range(COUNT - 1), 2**40]
 
 
+class RowMadeTwice(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RowMadeTwice, reason="each of a subtask's two writers calls the function")
+def test_a_row_that_needs_the_newest_schema_is_made_once(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.numbered", "id int, fax string")
+    clicks = Clicks(flink, client, "web.numbered", tmp_path)
+    options = {"url": secured.env["TIDEWATER_URL"], "table": "web.numbered"}
+    job = clicks.start(1, options=options, count=COUNT, last_id=2**40, last_id_step=1)
+    wait_until((clicks.marks / "1").exists, "the first row")
+    secured.run("table", "drop-column", "web.numbered", "fax", "--yes")
+    secured.run("table", "widen-column", "web.numbered", "id", "long")
+    flink.save(job, "checkpoints")
+
+    (clicks.marks / "hurry").touch()
+    flink.wait_for(job, "FINISHED")
+
+    *others, last = clicks.stored()
+    assert others == list(range(COUNT - 1))
+    if last != 2**40:
+        raise RowMadeTwice(last)
+
+
 def test_a_job_that_the_last_release_submitted_runs_on_this_ones_jar(
     flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:

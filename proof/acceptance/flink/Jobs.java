@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.GlobalConfiguration;
@@ -96,7 +97,11 @@ public final class Jobs {
             job.get("options").fields().forEachRemaining(each -> given.put(each.getKey(), each.getValue().asText()));
             long lastId = job.path("last_id").asLong(-1);
             long count = job.path("count").asLong();
-            clicks.sinkTo(TidewaterSink.of(given, click -> Map.of("id", lastId >= 0 && click.id() == count - 1 ? lastId : click.id())))
+            // Each call for the last click gives an id that is this much higher.
+            long step = job.path("last_id_step").asLong();
+            var next = new AtomicLong(lastId);
+            clicks.sinkTo(TidewaterSink.of(
+                            given, click -> Map.of("id", lastId >= 0 && click.id() == count - 1 ? next.getAndAdd(step) : click.id())))
                     .uid("clicks");
         } else {
             // RECIPE

@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.kafka.FakeConsumer.Rebalance;
 import java.io.IOException;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Connect's own loop drives two sinks through trouble. Both may hold a partition at once, as a zombie and its successor do. */
 @Timeout(300)
@@ -154,6 +157,28 @@ class ConnectLoopTest {
         brokers.topics.getLast().leaderless = false;
         catchUp(worker);
         assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a revoked partition's topic id is forgotten", withExceptions = MultipleFailuresError.class)
+    void aTopicThatIsMadeAgainIsStoredWholeByAConnectorThatStartsAtTheEnd() {
+        offsetReset = "latest";
+        restart(0);
+        Worker worker = workers.getFirst();
+        catchUp(worker);
+        FakeTopic topic = brokers.topics.getFirst();
+        worker.consumer.rebalance = new Rebalance(Set.of(topic.partition), false, Set.of(), () -> {});
+        worker.loop.step();
+        topic.makeAgain();
+        write(() -> "common");
+        worker.consumer.rebalance = new Rebalance(Set.of(), false, Set.of(topic.partition), () -> {});
+        worker.loop.step();
+        write(() -> "common");
+
+        catchUp(worker);
+
+        assertThat(storedIds()).contains(1L, 2L, 3L);
+        assertSoftly(fault -> fault.assertThat(storedIds()).contains(0L));
     }
 
     /** Leaves a sink with rows that it has taken and cannot send, and Connect with later records that it must bring again. */

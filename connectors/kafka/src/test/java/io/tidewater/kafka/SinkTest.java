@@ -482,6 +482,55 @@ class SinkTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the task has not seen the rename", withExceptions = MultipleFailuresError.class)
+    void aNameGoesToTheColumnThatTakesItThoughTheRenameCameWhileTheTaskRan() {
+        client.createTable(table, "id long, price long");
+        topic.write(Map.of("id", 0, "price", 4));
+        FakeWorker worker = worker().catchUp();
+        client.renameColumn(table, "price", "cost");
+        client.addColumn(table, "price", Type.LONG);
+        topic.write(Map.of("id", 1, "price", 5));
+
+        worker.catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(2));
+        assertSoftly(fault -> fault.assertThat(client.scan(table).readAll().rows())
+                .map(row -> row.get("id") + " " + row.get("price"))
+                .containsExactlyInAnyOrder("0 null", "1 5"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the partition is read from its start", withExceptions = MultipleFailuresError.class)
+    void aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone() {
+        topic.write(Map.of("id", 0, "kind", "clicks"));
+        worker(byKind).catchUp();
+        topic.write(Map.of("id", 1, "kind", "clicks"));
+        topic.setOffset(2);
+        topic.write(Map.of("id", 2, "kind", "busy"));
+        worker(byKind).catchUp();
+        topic.electLeaderWith(topic.end);
+        topic.records.remove(2L);
+        topic.write(Map.of("id", 3, "kind", "busy"));
+
+        worker(byKind).catchUp();
+
+        assertThat(ids(namespace + ".busy")).containsExactly(2L, 3L);
+        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(1)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "nested bytes are compared by identity", withExceptions = MultipleFailuresError.class)
+    void oneStructWithBytesMayComeUnderBothNamesOfARenamedColumn() {
+        client.createTable(table, "id long, a struct<hash binary>");
+        client.renameColumn(table, "a", "b");
+        topic.writeJson("{\"id\": 0, \"a\": {\"hash\": \"AQI=\"}, \"b\": {\"hash\": \"AQI=\"}}");
+
+        worker(DEAD_LETTERS).catchUp();
+
+        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(1)));
+    }
+
+    @Test
     void aCleanElectionHasNothingReadAgain() {
         topic.writeIds(0, 5);
         worker().catchUp();

@@ -1,0 +1,12 @@
+# N342: A clean election undoes an operator's skip in the Kafka sink
+
+**Found by** an independent model-run test of the connectors' fixes. **It is open.**
+
+The fix of [N302](n302-kafka-election-behind-a-marker.md) caused it, so no release has it. An operator skips records by setting the offsets. A transform then filters out 1,100 records, and the broker restarts while the connector is stopped.
+A quiet table now gets its skipped records. A skipped bad record fails the task again, with its offset back at 0. The Kafka page says that the sink goes on from offsets that were set.
+
+**Cause.** If the last record is compacted away or over 1,000 back, any election has the partition read from its start. Nothing remembers the operator's offset.
+
+**Fix to try.** Keep that offset in the commits, and go back no further for an election unless Kafka's log diverged before it.
+
+**Test.** `SinkTest.aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone` is expected to fail.
