@@ -287,6 +287,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A used handle's commit got 200 if its further rows were all null](bugs/shard/n207-a-used-handle-dropped-rows-of-nulls.md)
 - [N271: A hand-over between nodes whose clocks differed held deletions up for that long](bugs/shard/n271-hand-over-between-clocks.md)
 - [N281: After a commit without rows, a node wrote level 4 into a cluster at level 3](bugs/shard/n281-empty-commit-writes-level-4.md)
+- [N282: After a float is widened, a true repeat is not confirmed](bugs/shard/n282-widening-hides-repeats.md)
+- [N283: A commit that ends in a row of nulls is not confirmed across the rise to level 4](bugs/shard/n283-rise-hides-a-commit.md)
 - [N333: A retried snapshot could leave a deleted row in an idle log](bugs/shard/n333-retried-snapshot-keeps-rows.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
@@ -535,6 +537,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N261: A Python client got `bad_request` if its token arrived while it dialled](bugs/clients/n261-dial-as-a-token-arrives.md)
 - [N273: A signal handler's `StopIteration` made a transaction drop one row](bugs/clients/n273-stop-iteration-drops-a-row.md)
 - [N274: A Series row with categorical labels was still taken apart](bugs/clients/n274-series-with-categorical-labels.md)
+- [N285: On a node of 0.3, a new client fails changes of different rules that race](bugs/clients/n285-rule-races-on-old-nodes.md)
 - [N301: With `auto.offset.reset=latest`, the Kafka sink skipped its first records](bugs/clients/n301-kafka-latest.md)
 - [N302: The Kafka sink missed an unclean election if a marker had its last record's offset](bugs/clients/n302-kafka-election-behind-a-marker.md)
 - [N303: The Kafka sink discarded the values of a column that took a dropped column's name](bugs/clients/n303-kafka-readded-column.md)
@@ -744,6 +747,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A backup of a busy table of many tablets runs out of memory](bugs/repair/n249-backup-of-many-tablets.md)
 - [A restore took added buckets in the wrong order](bugs/repair/n250-swapped-buckets.md)
 - [A restore that was resumed much later made its staged parts expire](bugs/repair/n251-resumed-restore-expired-parts.md)
+- [N284: After `restore --table`, a part can be committed twice](bugs/repair/n284-table-restore-forgets-parts.md)
+- [N311: A backup that was under way deleted the dropped table that was being restored](bugs/repair/n311-backup-under-way-deletes-a-table.md)
+- [N312: After a loss that cut into a table's restore, jobs doubled or skipped their rows](bugs/repair/n312-loss-cuts-into-a-table-restore.md)
+- [N313: A backup that overlapped a table's restore kept its rows without their offsets](bugs/repair/n313-backup-overlaps-a-table-restore.md)
+- [N314: At level 3, a `restore --table` that had to start over refused its own table](bugs/repair/n314-table-restore-at-level-3.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)

@@ -62,6 +62,32 @@ def test_a_retention_does_not_come_back_with_a_shortened_log(frail: FrailCluster
     assert frail.json("table", "describe", TABLE).get("retention") is None
 
 
+@pytest.mark.parametrize("tablet", [0, 1])
+def test_a_loss_that_parts_a_restored_tables_rows_from_its_offsets_stops_its_streams(
+    frail: FrailCluster, tablet: int
+) -> None:
+    frail.start_nodes(*NO_PACKS)
+    create(frail, "--tablets", "2", table="old.source")
+    Writer(frail, AWAY, "old.source").append("once")
+    frail.run("backup", "--to", VAULT)
+    frail.run("restore", "--from", VAULT, "--table", "old.source", "--as", TABLE)
+    shard = shards_of(frail)[tablet]
+    stop_nodes(frail)
+    log = sorted(frail.keys(f"^shards/{shard}/log/"))
+    created = next(at for at, key in enumerate(log) if TABLE.encode() in frail.on_object("GET", key))
+    delete(frail, log[created + 1 :])
+
+    frail.run("restore", "--from", "s3://lake/frail", "--store", NEW, "--yes")
+    frail.run("accept-loss", "--yes")
+
+    for store in ("s3://lake/frail", NEW):
+        serve(frail, store)
+        refused = post(frail, f"{TABLE}/streams/{AWAY}/open").get("message", "")
+        still_shut = store == NEW and tablet == 0
+        assert ("until its restore has finished" if still_shut else "was stopped") in refused, store
+        stop_nodes(frail)
+
+
 def test_receipts_have_the_columns_that_only_another_tablet_remembered(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
     with connect(frail) as client:

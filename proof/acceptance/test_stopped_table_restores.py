@@ -12,6 +12,7 @@ import tidewater
 
 from frail import FrailCluster, StoreRequest
 from harness import PATIENCE_S
+from releases import FORMAT_3, release
 from repairs import post, stop_nodes
 from test_backup import connect, held_at, keys, on_key, paused_at, refusal
 from test_posted_rows import answer_to
@@ -135,6 +136,29 @@ def test_a_half_restored_table_takes_no_writer_and_passes_for_no_whole_one(frail
     assert frail.count(TABLE) == frail.json("backup", "--to", MONDAY)["rows"] == 3
 
 
+def test_a_backup_that_began_first_keeps_a_dropped_table_that_is_being_restored(frail: FrailCluster) -> None:
+    def writes_its_index(request: StoreRequest) -> bool:
+        return request.method == "PUT" and "/monday/index" in request.path
+
+    back_up_monday(frail)
+    with connect(frail) as client:
+        client.drop_table(TABLE)
+        # A table of several tablets is indexed only once every shard has been read.
+        client.create_table("shop.other", {"id": "int64"}, tablets=2)
+
+    with (
+        paused_at(frail, writes_its_index, "backup", "--to", MONDAY) as backup,
+        held_at(frail, reads_rows, *restore(MONDAY)) as killed,
+    ):
+        killed.kill()
+        killed.communicate()
+
+    assert b"is being restored from the last backup" in backup.communicate(timeout=PATIENCE_S)[1]
+    assert backup.returncode == 1
+    frail.run(*restore(MONDAY))
+    assert frail.count(TABLE) == 3
+
+
 def test_a_restore_goes_on_with_a_later_backup_and_leaves_nothing_of_a_damaged_one(frail: FrailCluster) -> None:
     back_up_monday(frail)
     with connect(frail) as client:
@@ -153,6 +177,21 @@ def test_a_restore_goes_on_with_a_later_backup_and_leaves_nothing_of_a_damaged_o
     assert "does not hold all" in refusal(frail, *restore(MONDAY, "shop.broken"))
     with connect(frail) as client:
         assert client.list_tables() == ["shop.copy", TABLE]
+
+
+def test_a_restore_starts_over_on_nodes_that_cannot_mark_its_table(frail: FrailCluster) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    back_up_monday(frail)
+    with connect(frail) as client:
+        client.delete(TABLE, "id < 20")
+        work_a_day(frail, client, TABLE, 2)
+
+    with paused_at(frail, reads_rows, *restore(MONDAY, "shop.copy")) as slow:
+        frail.run("backup", "--to", MONDAY)
+
+    complaint = slow.communicate(timeout=PATIENCE_S)[1]
+    assert slow.returncode == 0, complaint
+    assert frail.count("shop.copy") == 3
 
 
 def test_a_table_comes_back_with_its_whole_definition_and_only_under_a_free_name(frail: FrailCluster) -> None:

@@ -135,11 +135,24 @@ final class TableRestore {
                     mark);
             Tables.Creation creation = session.await(session.tables().unlessItExists(target, () -> session.call(call)));
             TableDefinition table = creation.table().definition();
-            if (creation.isNew() || table.rules().restoring() == null) {
+            if (creation.isNew() || (table.rules().restoring() == null && !isOwnAndEmpty(table))) {
                 return creation;
             }
             session.await(drop(table));
         }
+    }
+
+    /** Below level 4 a table has no mark, so a run that starts over knows its own by the id. A writer may have got in. */
+    private boolean isOwnAndEmpty(TableDefinition table) {
+        TableDefinition made = own;
+        if (made == null || made.rules().restoring() != null || !made.id().equals(table.id())) {
+            return false;
+        }
+        var rows = new AtomicLong();
+        try (Scan scan = session.scans().read(target, ScanRequest.all(), session::await)) {
+            scan.forEach(batch -> rows.addAndGet(batch.rowCount()));
+        }
+        return rows.get() == 0;
     }
 
     /** It is refused if the table's own run has finished meanwhile. */

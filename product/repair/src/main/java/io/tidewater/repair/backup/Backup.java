@@ -3,7 +3,6 @@ package io.tidewater.repair.backup;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
-import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Levels;
@@ -63,7 +62,6 @@ public final class Backup implements Source.Sink {
     private final LongAdder rows = new LongAdder();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
     private final Set<String> tableIds = ConcurrentHashMap.newKeySet();
-    private final Map<TableName, String> restoring = new ConcurrentHashMap<>();
 
     private Backup(ObjectStore backup, Workshop shop, Stock stock, long run, boolean trustsCopies) {
         this.backup = backup;
@@ -146,30 +144,36 @@ public final class Backup implements Source.Sink {
                 .thenCompose(last -> {
                     last.ifPresent(
                             earlier -> source.requirePassed(earlier.result().logEnds()));
-                    return source.copyTo(this).thenRun(() -> last.ifPresent(this::requireNoRestoreNeeds));
+                    return source.copyTo(this);
                 })
                 .thenCompose(_ -> namespaces.isEmpty()
                         ? Futures.done()
                         : store(new IndexPart(List.of(), List.of(), SavedNamespace.newestOf(namespaces.stream()))))
                 .whenComplete((_, _) -> stock.close())
                 .thenCompose(_ -> swept)
-                .thenCompose(_ -> runs.finish(
-                        begun,
-                        begun.entry().source(),
-                        new RunResult(tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds(), List.of())))
+                .thenCompose(_ -> {
+                    var result = new RunResult(
+                            tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds(), List.of());
+                    return requireNoRestoreNeedsTheLast(source)
+                            .thenCompose(_ -> runs.finish(begun, begun.entry().source(), result));
+                })
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
     }
 
     /** A dropped table that is on its way back would go from the backup before its rows are in the cluster. */
-    private void requireNoRestoreNeeds(Runs.Run last) {
-        restoring.forEach((table, mark) -> {
-            if (RestoringTransaction.isFrom(mark, last.entry().source())
-                    && tableIds.stream().noneMatch(mark::startsWith)) {
-                throw refusal(
-                        table + " is being restored from the last backup, which may hold the only copy of its rows, and"
+    private CompletableFuture<Void> requireNoRestoreNeedsTheLast(ClusterSource source) {
+        List<String> dropped = stock.formerTablesBut(tableIds);
+        if (dropped.isEmpty()) {
+            return Futures.done();
+        }
+        return source.unfinishedRestores()
+                .thenAccept(marks -> marks.forEach((table, mark) -> {
+                    if (dropped.stream().anyMatch(id -> RestoringTransaction.readsABackupOf(mark, id))) {
+                        throw refusal(table
+                                + " is being restored from the last backup, which may hold the only copy of its rows, and"
                                 + " stays as it was. Finish that restore, or drop the table");
-            }
-        });
+                    }
+                }));
     }
 
     /** A later entry may mean that the number which this run took was only free again. The later run then clears up. */
@@ -203,8 +207,6 @@ public final class Backup implements Source.Sink {
                 throw damage("in " + table.name() + ", " + table.flaws().getFirst());
             }
             tableIds.add(table.definition().id());
-            Optional.ofNullable(table.definition().rules().restoring())
-                    .ifPresent(mark -> restoring.put(table.name(), mark));
             table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
         }
         return shop.tables()

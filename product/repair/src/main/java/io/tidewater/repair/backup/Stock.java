@@ -48,6 +48,7 @@ final class Stock {
     /** The last backup's base tables, by the key of their metadata. */
     private final Map<String, Base> bases = new HashMap<>();
 
+    private final Set<String> formerTableIds = new HashSet<>();
     private final Set<Copy> listed = new LinkedHashSet<>();
 
     /** What the last backup needs, until that is sorted out, and then what this run's does. */
@@ -101,6 +102,7 @@ final class Stock {
     private synchronized void noteIndexed(IndexPart part) {
         part.copies().filter(listed::contains).forEach(copy -> usable.put(copy.original(), copy));
         for (IndexPart.IndexedTable table : part.tables()) {
+            formerTableIds.add(table.definition().id());
             if (listed.containsAll(table.baseObjects())) {
                 bases.put(table.base().metadataKey(), new Base(table.baseRows(), table.baseObjects()));
             }
@@ -141,6 +143,11 @@ final class Stock {
         Optional<Copy> found = Optional.ofNullable(usable.get(original)).filter(copy -> copy.packBytes() == packBytes);
         found.ifPresent(leftovers::remove);
         return found;
+    }
+
+    /** The ids of the last backup's tables, other than these. */
+    synchronized List<String> formerTablesBut(Set<String> kept) {
+        return formerTableIds.stream().filter(id -> !kept.contains(id)).toList();
     }
 
     synchronized Optional<Base> findBase(String metadataKey) {

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -83,12 +84,31 @@ public final class ClusterSource implements Source {
 
     @Override
     public CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore) {
-        return eachShard(
-                        reader.roots(),
-                        shard -> reader.follow(shard, _ -> {}, _ -> {})
-                                .read()
-                                .thenApply(states -> states.getFirst().isSplit() ? shard.children() : List.of()))
+        return readEachLog(_ -> {})
                 .thenApply(_ -> firstStates().equals(restore.result().logEnds()));
+    }
+
+    /** Reads every log afresh, and gives the mark of each table whose restore has not finished. */
+    public CompletableFuture<Map<TableName, String>> unfinishedRestores() {
+        var marks = new ConcurrentHashMap<TableName, String>();
+        return readEachLog(manifest -> {
+                    for (Tablet tablet : manifest.tablets()) {
+                        String mark = tablet.definition().rules().restoring();
+                        if (mark != null && tablet.isHome() && !tablet.isDropped()) {
+                            marks.put(tablet.definition().name(), mark);
+                        }
+                    }
+                })
+                .thenApply(_ -> marks);
+    }
+
+    private CompletableFuture<Void> readEachLog(Consumer<Manifest> look) {
+        return eachShard(
+                reader.roots(),
+                shard -> reader.follow(shard, _ -> {}, _ -> {}).read().thenApply(states -> {
+                    states.forEach(look);
+                    return states.getFirst().isSplit() ? shard.children() : List.of();
+                }));
     }
 
     /** A few shards at a time, so that memory holds only their logged rows. Tables of several tablets follow. */

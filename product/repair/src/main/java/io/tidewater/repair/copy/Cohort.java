@@ -10,6 +10,7 @@ import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class Cohort {
 
     /** A tablet as it was at one reading. */
     private record Seen(
-            TableDefinition definition, @Nullable Home home, TabletImage image) {}
+            TableDefinition definition, @Nullable Home home, TabletImage image, boolean logIsShort) {}
 
     /** A tablet that does not fit its home. Passing changes explain that once, but never twice with the same home. */
     private record Misfit(TabletRef tablet, String kind, long atHome) {}
@@ -90,7 +91,10 @@ final class Cohort {
     CompletableFuture<List<TableImage>> read() {
         return readLogs().thenCompose(first -> {
             // A seal comes well before its version, so logs that were read together mostly fit.
-            settle(first, first, _ -> false);
+            // No generation shows a tablet that was read before a restore gave it its offsets.
+            if (first.values().stream().noneMatch(seen -> RestoringTransaction.isAmong(seen.image.transactions()))) {
+                settle(first, first, _ -> false);
+            }
             return pending.isEmpty()
                     ? Futures.completed(images)
                     : readLogs().thenCompose(homes -> readRest(homes, true));
@@ -178,7 +182,11 @@ final class Cohort {
         for (Tablet tablet : manifest.tablets()) {
             seen.put(
                     placeOf(tablet.ref().table(), tablet.index()),
-                    new Seen(tablet.definition(), tablet.isHome() ? tablet.home() : null, TabletImage.of(tablet)));
+                    new Seen(
+                            tablet.definition(),
+                            tablet.isHome() ? tablet.home() : null,
+                            TabletImage.of(tablet),
+                            reader.foundShort(manifest.shard())));
         }
     }
 
@@ -245,6 +253,13 @@ final class Cohort {
                     table = seen.definition.schemaId() > table.schemaId() ? seen.definition : table;
                 }
                 image = seen.image.recalling(merges.getOrDefault(ref, Map.of()), published);
+                if (seen.logIsShort
+                        && seen.definition.rules().restoring() != null
+                        && first.definition.rules().restoring() == null) {
+                    image = image.withStreams(all -> all.stopAll(seen.image.index(), first.definition.tablets()))
+                            .withFlaw(
+                                    "tablet " + index + " may have lost the offsets that the table's restore gave it");
+                }
             }
             TabletImage fitted = image.fittedTo(published, table.tablets());
             if (fitted.flaws().size() > image.flaws().size()) {

@@ -184,6 +184,10 @@ public final class ShardReader {
         return List.copyOf(firstEnds.values());
     }
 
+    boolean foundShort(ShardId shard) {
+        return shortLogs.contains(shard.name());
+    }
+
     boolean foundEveryLogShort() {
         return shortLogs.containsAll(firstEnds.keySet());
     }

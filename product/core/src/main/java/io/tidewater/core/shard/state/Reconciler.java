@@ -68,12 +68,13 @@ public final class Reconciler {
             // Generations and stamps may now be given out again, on the other side of a cut.
             manifest.tablets().forEach(tablet -> tablet.cuts().forgetAll());
         }
-        manifests.forEach(this::matchHomes);
-        manifests.stream()
+        List<Tablet> homes = manifests.stream()
                 .flatMap(manifest -> manifest.tablets().stream())
                 .filter(tablet -> tablet.isHome() && !tablet.isDropped())
-                .toList()
-                .forEach(this::level);
+                .toList();
+        homes.forEach(this::stopWritersOfATornRestore);
+        manifests.forEach(this::matchHomes);
+        homes.forEach(this::level);
         manifests.stream()
                 .filter(manifest -> woundBack.contains(manifest.shard()))
                 .flatMap(manifest -> manifest.tablets().stream())
@@ -282,6 +283,30 @@ public final class Reconciler {
         tablet.streams().stopThoseWithRows();
         tablet.keys().doubtAll();
         tablet.transactions().replaceAll(SavedTransaction::stoppedIfItHasRows);
+    }
+
+    /** A restore of one table logs its rows at the home and its offsets at each tablet. Only their marks show that one side is lost. */
+    private void stopWritersOfATornRestore(Tablet home) {
+        TableDefinition table = home.definition();
+        String mark = table.rules().restoring();
+        boolean lacksRows = mark != null
+                && home.transactions().entries().stream()
+                        .noneMatch(run -> RestoringTransaction.hasCommitted(run, mark));
+        for (int index = 1; index < table.tablets(); index++) {
+            Manifest holder = holderOf(table, index);
+            Tablet away = tabletOf(holder, table, index);
+            if (away == null) {
+                continue;
+            }
+            boolean finished = away.definition().rules().restoring() == null;
+            if (finished && lacksRows) {
+                noteHole(home);
+                noteHole(away);
+            } else if (!finished && !lacksRows && woundBack.contains(holder.shard())) {
+                ahead.add(table.name());
+                away.streams().stopAll(index, table.tablets());
+            }
+        }
     }
 
     private void matchHomes(Manifest manifest) {

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  */
 public final class RestoringTransaction {
     private static final String PREFIX = "restore-";
+    private static final String BACKUP = "the backup of ";
     private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-fA-F-]{36}");
     private static final String AFTER_SOURCE = "; rows that writers had counted: ";
     private static final Pattern COUNT = Pattern.compile(AFTER_SOURCE + "(-?\\d{1,18})$");
@@ -52,8 +53,19 @@ public final class RestoringTransaction {
         return table.id() + " of " + describe(source);
     }
 
-    public static boolean isFrom(String mark, Provenance backup) {
-        return mark.endsWith(describe(backup));
+    /** Whether the mark is that of a restore of this table from some backup. */
+    public static boolean readsABackupOf(String mark, String tableId) {
+        return mark.startsWith(tableId + " of " + BACKUP);
+    }
+
+    /** Whether this transaction has committed the rows of the restore that has this mark. */
+    static boolean hasCommitted(SavedTransaction run, String mark) {
+        return run.commits() > 0 && (PREFIX + mark).startsWith(run.name() + " of ");
+    }
+
+    /** Whether a home with these transactions was restored alone. */
+    public static boolean isAmong(List<SavedTransaction> transactions) {
+        return transactions.stream().anyMatch(each -> isNamed(each.name()));
     }
 
     /** Never for a cluster, whose state has no name. */
@@ -71,7 +83,7 @@ public final class RestoringTransaction {
 
     private static String describe(Provenance source) {
         Long asOf = source.asOfMillis();
-        return asOf == null ? "a cluster" : "the backup of " + Instant.ofEpochMilli(asOf);
+        return asOf == null ? "a cluster" : BACKUP + Instant.ofEpochMilli(asOf);
     }
 
     /** What to take off the sum of a table's offsets and committed rows on account of this transaction, of any kind. */

@@ -1,0 +1,105 @@
+"""Repeats that are not recognised, and a race that a new client loses on an old node."""
+
+import base64
+from contextlib import suppress
+from typing import Any
+from uuid import uuid4
+
+import pytest
+import tidewater
+from tidewater._router import Router
+
+from frail import FrailCluster
+from harness import LAUNCHER, wait_until
+from known import known, the_fault
+from releases import FORMAT_3, release
+from repairs import TABLE, Writer, create, post, stop_nodes
+from test_backup import connect
+
+
+@known("the node does not know in which schema an older batch was read")
+def test_a_recent_batch_is_confirmed_after_a_float_is_widened(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    frail.run("table", "create", TABLE, "--columns", "ratio float")
+    job = Writer(frail)
+
+    def append(offset: int) -> dict[str, Any]:
+        return post(frail, f"{job.path}/append?handle={job.handle}&offset={offset}", b'{"ratio": 0.1}')
+
+    assert [append(0)["next_offset"], append(1)["next_offset"]] == [1, 2]
+    with connect(frail) as client:
+        client.widen_column(TABLE, "ratio", "float64")
+    assert append(2)["next_offset"] == 3
+
+    again = append(1)
+    with the_fault():
+        assert "code" not in again
+
+
+@known("only level 4 counts a commit's last rows of nulls")
+def test_a_commit_that_ends_in_nulls_is_confirmed_after_the_level_rises(frail: FrailCluster) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    handle = post(frail, f"{TABLE}/transactions/job/open")["handle"]
+    commit = f"{TABLE}/transactions/job/commit?handle={handle}", b'{"note": "a"}\n{"note": null}\n'
+    assert "code" not in post(frail, *commit)
+    stop_nodes(frail)
+    frail.launcher = LAUNCHER
+    frail.start_nodes("--failure-timeout=500ms")
+    wait_until(lambda: "now at level 4" in frail.log(), "the next level")
+
+    again = post(frail, *commit)
+    with the_fault():
+        assert "code" not in again
+
+
+@known("a restore of one table does not carry its committed parts")
+def test_a_part_is_committed_once_across_a_restore_of_its_table(frail: FrailCluster) -> None:
+    part = {"op": "append", "purpose": "part", "table": TABLE, "stream": str(uuid4()), "format": "jsonl"}
+    place = dict.fromkeys(["tablet", "token", "offset", "sequence", "schema_id"], 0)
+
+    def stage_and_commit(client: tidewater.Client) -> None:
+        rows = base64.b64encode(b'{"note": "once"}').decode()
+        frail.call({**part, **place, "table_id": client.describe_table(TABLE).id, "rows": rows})
+        with suppress(tidewater.TidewaterError):
+            client.transaction(TABLE, "job").commit(parts=[f"{part['stream']}.1"])
+
+    frail.start_nodes()
+    create(frail)
+    with connect(frail) as client:
+        stage_and_commit(client)
+        assert frail.json("backup", "--to", "s3://lake/vault")["rows"] == 1
+        client.drop_table(TABLE)
+        frail.run("restore", "--from", "s3://lake/vault", "--table", TABLE)
+        stage_and_commit(client)
+
+    stored = frail.count(TABLE)
+    with the_fault():
+        assert stored == 1
+
+
+@known("a node of 0.3 refuses a change after any other, and the client no longer tries again")
+def test_a_change_of_one_rule_outlasts_a_change_of_another_on_an_old_node(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    frail.start_nodes()
+    create(frail)
+    send = Router.call
+
+    def let_a_rival_go_first(router: Router, call: dict[str, Any], *more: Any) -> Any:
+        if call["op"] == "change_table":
+            monkeypatch.undo()
+            rival.allow_replace(TABLE)
+        return send(router, call, *more)
+
+    with connect(frail) as client, connect(frail) as rival:
+        monkeypatch.setattr(Router, "call", let_a_rival_go_first)
+        with suppress(tidewater.TidewaterError):
+            client.gain_columns(TABLE)
+        table = client.describe_table(TABLE)
+
+    with the_fault():
+        assert table.gains_columns
