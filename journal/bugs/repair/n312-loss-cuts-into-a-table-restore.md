@@ -8,4 +8,6 @@
 
 **Fix.** A tablet whose restoring mark disagrees with its home's has its streams stopped, by `accept-loss` and by `restore`. It needs the mark, and so level 4.
 
+**Still open.** If the home's log is the one that was cut, `restore --yes` leaves the other tablets open at offsets whose rows are gone. `verify` reports the table. We first blamed the test, but an append there was really taken. That case is expected to fail.
+
 **Test.** `test_a_loss_that_parts_a_restored_tables_rows_from_its_offsets_stops_its_streams`, seen failing without the fix.
