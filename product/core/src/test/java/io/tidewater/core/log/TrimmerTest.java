@@ -3,8 +3,15 @@ package io.tidewater.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableRules;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.core.format.Chain;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
@@ -68,6 +75,33 @@ class TrimmerTest {
             assertThatThrownBy(new Trimmer(env, new Counters()).saveAndTrim(lost.snapshot())::join)
                     .hasMessageContaining(Keys.log(SHARD, 1));
             assertThat(bucket.objects()).containsOnlyKeys(Keys.log(SHARD, 1));
+        }
+    }
+
+    @Test
+    void aSnapshotOfTheNextLevelIsStoredOnlyOnceTheClusterHasReachedItThoughTheNodeHasNotHeard() {
+        var table = new TableDefinition(
+                        TableName.parse("web.clicks"), "id", 1, List.of(Schema.parse("id long")), List.of())
+                .withRules(TableRules.NONE.withRestoring("s3://vault/"));
+        var manifest = new Manifest(Snapshot.empty(SHARD));
+        var creation = new LogObject(
+                SHARD.name(), 1, 0, 0, List.of(new LogRecord.Create(table, new BaseTable("v0", null, null, false), 0)));
+        manifest.apply(creation);
+        bucket.put(Keys.log(SHARD, 1), creation.encode(4));
+        Snapshot snapshot = manifest.snapshot();
+
+        try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            var env =
+                    new Environment(loop, loop, loop, loop, 1, new RetryingStore(bucket, loop), null, null, null, null);
+            var trimmer = new Trimmer(env, new Counters());
+
+            bucket.put(Keys.CLUSTER, Envelope.CLUSTER.write(ClusterFile.fresh(1).at(3)));
+            assertThatThrownBy(trimmer.saveAndTrim(snapshot)::join).hasMessageContaining("needs level 4");
+            assertThat(bucket.objects()).doesNotContainKey(snapshot.key());
+
+            bucket.put(Keys.CLUSTER, Envelope.CLUSTER.write(ClusterFile.fresh(1).at(4)));
+            trimmer.saveAndTrim(snapshot).join();
+            assertThat(bucket.objects()).containsKey(snapshot.key());
         }
     }
 

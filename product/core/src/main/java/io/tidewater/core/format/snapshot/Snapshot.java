@@ -152,7 +152,7 @@ public record Snapshot(
         return folder().snapshot(position);
     }
 
-    /** A state holds only what its log or its backup did, and so needs no level that its cluster has not reached. */
+    /** At whatever level its contents need, which the envelope names. */
     public byte[] encode() {
         return Envelope.SNAPSHOT.write(this, Levels.NEWEST);
     }
