@@ -2,8 +2,11 @@ package io.tidewater.simulator.check;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Which tables an accepted loss has touched, and when. Nothing else excuses a missing row or a refused token. */
 public final class Losses {
@@ -11,6 +14,8 @@ public final class Losses {
     private final Map<TableName, Long> lastStepByName = new HashMap<>();
     private final Map<String, Long> lastStepById = new HashMap<>();
     private final Map<TableName, Integer> stoppings = new HashMap<>();
+    private final List<TableName> shut = new ArrayList<>();
+    private final Map<TableName, Long> lastShutStep = new HashMap<>();
 
     private long lastStep = -1;
 
@@ -47,8 +52,17 @@ public final class Losses {
         return lastStepById.getOrDefault(tableId, -1L) >= step;
     }
 
-    public boolean hasStoppedStreams(TableName table) {
-        return stoppings.containsKey(table);
+    /** The table admits no new stream or transaction until the operator has done this. */
+    public void shutUntil(TableName table, CompletableFuture<?> admitted) {
+        shut.add(table);
+        admitted.whenComplete((_, _) -> {
+            shut.remove(table);
+            lastShutStep.put(table, world.steps());
+        });
+    }
+
+    public boolean wasShutSince(TableName table, long step) {
+        return shut.contains(table) || lastShutStep.getOrDefault(table, -1L) >= step;
     }
 
     /** Writers take new names once a table's streams have been stopped, as they would if told to send only what is missing. */
@@ -62,6 +76,6 @@ public final class Losses {
     }
 
     private String suffixOf(TableName table) {
-        return hasStoppedStreams(table) ? "-after-" + stoppings.get(table) : "";
+        return stoppings.containsKey(table) ? "-after-" + stoppings.get(table) : "";
     }
 }

@@ -156,11 +156,17 @@ public final class RestoreAuditor {
 
     /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */
     private void checkStream(@Nullable StreamState stream, List<Batch> sent, BitSet held, long began) {
+        if (stream != null
+                && stream.epoch() == Long.MAX_VALUE
+                && !ledger.losses().isSound(sent.getFirst().session.table, stream.name())) {
+            world.coverage().count("a stopped stream was restored");
+            return;
+        }
         long rows = 0;
         var cursors = new ArrayList<@Nullable String>();
         cursors.add(null);
         for (Batch batch : sent) {
-            boolean isHeld = batch.rows > 0 ? held.get(batch.number) : batch.acknowledgedAt < began;
+            boolean isHeld = batch.rows > 0 ? held.get(batch.number) : batch.acknowledgedAt < began && !batch.isLost();
             rows += isHeld ? batch.rows : 0;
             if (isHeld && batch.savesCursor) {
                 cursors.clear();

@@ -6,7 +6,10 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.control.Trials;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -16,6 +19,7 @@ import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,6 +44,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
     private final Ledger ledger;
     private final Map<TableName, Set<String>> keysInUse = new TreeMap<>();
     private final Map<String, Long> mergedThrough = new HashMap<>();
+    private int level = Levels.LOWEST;
 
     StoreAuditor(NavigableMap<String, byte[]> objects, TrueHistory history, Archive archive, Ledger ledger) {
         this.objects = objects;
@@ -57,7 +62,22 @@ final class StoreAuditor implements SimulatedStore.Observer {
             throw Promise.AcknowledgedRowsAppearOnce.broken(
                     request.key() + " holds more than a trial, and is never read");
         }
+        if (!request.key().startsWith(Keys.UPLOADS) || request.key().endsWith(FileList.SUFFIX)) {
+            requireLevel(request.key(), request.bytes());
+        }
         history.shardOf(request.key()).ifPresent(shard -> history.landed(shard, request, this::audit));
+    }
+
+    /** A node of the last release could not read past anything newer. */
+    private void requireLevel(String key, byte[] bytes) {
+        int version = Envelope.versionAt(ByteBuffer.wrap(bytes));
+        byte[] cluster = objects.get(Keys.CLUSTER);
+        if (version > level && cluster != null && !Envelope.isDamaged(bytes)) {
+            level = Math.max(level, ClusterFile.read(cluster).level());
+            if (version > level) {
+                throw Promise.EverythingFinishes.broken(key + " has version " + version + " at level " + level);
+            }
+        }
     }
 
     @Override
@@ -84,6 +104,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
 
     /** After an accepted loss, which changes every shard without a record. */
     void startAfresh() {
+        objects.subMap(Keys.SHARDS, Keys.SHARDS + Character.MAX_VALUE).forEach(this::requireLevel);
         mergedThrough.clear();
         history.manifests().stream()
                 .flatMap(manifest -> manifest.tablets().stream())

@@ -87,6 +87,12 @@ public final class LostLog {
     }
 
     private void admitNewStreams() {
-        standIns().forEach(call -> new Client(cluster, "operator").router().call(call));
+        standIns()
+                .forEach(call -> cluster.auditors()
+                        .ledger()
+                        .losses()
+                        .shutUntil(
+                                call.table(),
+                                new Client(cluster, "operator").router().call(call)));
     }
 }

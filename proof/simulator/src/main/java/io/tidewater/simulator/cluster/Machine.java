@@ -2,9 +2,12 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
@@ -12,6 +15,7 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.core.runtime.NodeMemory;
+import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
@@ -91,6 +95,13 @@ public final class Machine {
     /** What the node's HTTP routes would forward their calls through. */
     public Caller forwarder() {
         return node.caller();
+    }
+
+    /** Whether the node keeps a copy of the schemas of this append's tablet. The append is not made. */
+    public boolean knowsSchemasOf(Call.Append append) {
+        var binding = new Binding(append);
+        node.prepare(binding, append, Sender.of(Futures.pending()));
+        return binding.tablet(_ -> null) != null;
     }
 
     /** From its next start it runs a release that knows levels up to this one. */

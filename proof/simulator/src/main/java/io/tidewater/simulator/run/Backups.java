@@ -7,6 +7,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.repair.backup.Backup;
 import io.tidewater.repair.backup.BackupSource;
@@ -159,6 +160,12 @@ public final class Backups {
                 store, shop, reader, new Provenance("old", List.of(CLUSTER_URL), dice.between(1, 3), null));
     }
 
+    private List<Long> positions() {
+        return cluster.auditors().history().manifests().stream()
+                .map(Manifest::position)
+                .toList();
+    }
+
     private Start now() {
         return new Start(
                 world.steps(),
@@ -200,6 +207,22 @@ public final class Backups {
         });
     }
 
+    /** Lets a run end a restore that another has finished, whatever has happened since, so that the result can be checked. */
+    private record Unchanged(Provenance provenance) implements Source {
+        @Override
+        public CompletableFuture<Void> copyTo(Sink sink) {
+            throw new IllegalStateException("a restore was refused as outdated, though no run had finished");
+        }
+
+        @Override
+        public CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore) {
+            return Futures.completed(true);
+        }
+    }
+
+    /** A restore that ended, and what it must hold at least if its source is the cluster. */
+    private record Ended(Restore.Outcome outcome, Start start) {}
+
     /** One restore, in as many runs as it takes. */
     private final class Restoring {
         private final boolean ofTheCluster;
@@ -208,6 +231,9 @@ public final class Backups {
                 new RestoreAuditor(world, cluster.auditors().ledger(), target);
 
         private final Set<Provenance> sources = new HashSet<>();
+        private final Start first = now();
+        private final List<Long> firstPositions = positions();
+        private int runs;
         private boolean finished;
 
         Restoring(boolean ofTheCluster) {
@@ -231,35 +257,37 @@ public final class Backups {
                     : BackupSource.open(new RetryingStore(vault.seenFrom(host), host), shop)
                             .thenApply(Optional::orElseThrow);
             Start start = now();
-            return watch(
-                            "restore",
-                            source.thenCompose(from -> {
-                                        sources.add(from.provenance());
-                                        return Restore.run(from, VAULT_URL, to, false, shop);
-                                    })
-                                    .exceptionally(failure -> {
-                                        throw unlessOutdated(TidewaterException.from(failure));
-                                    }))
-                    .thenCompose(outcome -> {
+            runs++;
+            return watch("restore", source.thenCompose(from -> {
+                        sources.add(from.provenance());
+                        return Restore.run(from, VAULT_URL, to, false, shop)
+                                .thenApply(outcome -> new Ended(outcome, start))
+                                .exceptionallyCompose(failure -> isOutdated(failure)
+                                        ? Restore.run(new Unchanged(from.provenance()), VAULT_URL, to, false, shop)
+                                                .thenApply(outcome -> new Ended(outcome, first))
+                                        : Futures.failed(failure));
+                    }))
+                    .thenCompose(ended -> {
                         finished = true;
                         return auditor.read().whenComplete((tables, failure) -> {
                             if (failure != null) {
                                 world.fail(failure);
                             } else {
-                                check(outcome, tables, start);
+                                check(ended.outcome, tables, ended.start);
                             }
                         });
                     });
         }
 
-        /** A run is refused if another has finished from another state of the source. The operator then gives up that prefix. */
-        private TidewaterException unlessOutdated(TidewaterException failure) {
-            if (!String.valueOf(failure.getMessage()).contains("holds an earlier state")
-                    || !(ofTheCluster || sources.size() > 1)) {
-                return failure;
+        /** A run is rightly refused only if another may have finished, and the source has changed since the first began. */
+        private boolean isOutdated(Throwable failure) {
+            boolean outdated = String.valueOf(failure.getMessage()).contains("holds an earlier state")
+                    && runs > 1
+                    && (ofTheCluster ? !positions().equals(firstPositions) : sources.size() > 1);
+            if (outdated) {
+                world.coverage().count("a restore was refused as outdated");
             }
-            finished = true;
-            return new TidewaterException(ErrorCode.UNAVAILABLE, "another run has finished", failure);
+            return outdated;
         }
 
         private void check(Restore.Outcome outcome, Map<TableName, RestoreAuditor.Table> tables, Start start) {

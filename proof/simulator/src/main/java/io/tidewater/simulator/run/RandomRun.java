@@ -1,5 +1,6 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Cluster;
@@ -47,23 +48,24 @@ public final class RandomRun {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            live(
-                    world,
-                    seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES,
-                    Backups.runIn(seed),
-                    Expiry.runIn(seed));
+            live(world, seed);
         } catch (AssertionError | RuntimeException thrown) {
             failure = thrown;
         }
         return new Result(seed, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
     }
 
-    private static void live(World world, List<Integer> sizes, boolean backedUp, boolean expires) {
+    private static void live(World world, long seed) {
+        List<Integer> sizes = seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES;
+        boolean backedUp = Backups.runIn(seed);
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
         if (dice.chance(0.3)) {
             cluster.setBudget(dice.pick(List.of(100, 2_000)), dice.pick(List.of(0, 100)));
+        }
+        if (Rollout.runIn(seed)) {
+            cluster.install(Levels.LOWEST);
         }
         for (int machines = dice.pick(sizes); machines > 0; machines--) {
             cluster.addMachine();
@@ -75,6 +77,9 @@ public final class RandomRun {
         Optional<Backups> backups = Optional.of(cluster).filter(_ -> backedUp).map(Backups::start);
         // The long runs outlast the half minute for which a store request is retried.
         world.runFor(dice.chance(0.1) ? dice.millis(60_000, 120_000) : dice.millis(5_000, 40_000));
+        if (Rollout.runIn(seed)) {
+            Rollout.play(cluster);
+        }
 
         nemesis.stop();
         workload.stop();
@@ -86,10 +91,14 @@ public final class RandomRun {
         new LastingDamage(cluster, workload).inflictByChance();
         workload.killClients();
         backups.ifPresent(operator -> operator.end(ending));
+        if (cluster.auditors().ledger().losses().anySince(0)) {
+            world.coverage().count("a backup followed a loss");
+            Backups.calm(cluster).end(ending);
+        }
         ending.awaitUnattendedWork();
         ending.useEveryTable();
         ending.awaitCleanBucket();
-        if (expires) {
+        if (Expiry.runIn(seed)) {
             Expiry.play(cluster, ending);
         }
         cluster.machines().forEach(Machine::kill);

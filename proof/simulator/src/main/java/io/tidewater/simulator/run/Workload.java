@@ -27,6 +27,9 @@ final class Workload {
     private static final int MOST_UNFINISHED = 60;
     private static final int MOST_WRITERS = 8;
 
+    /** From docs/batch-jobs.md. */
+    private static final int HOLDERS_REMEMBERED = 8;
+
     private enum Action {
         APPEND(40),
         OPEN(6),
@@ -61,6 +64,8 @@ final class Workload {
 
     private record Idle(Client client, Holder holder, long openedAt) {}
 
+    private record Sort(TableName table, List<String> terms, CompletableFuture<?> outcome) {}
+
     private record Created(String tableId, long step) {}
 
     private final Cluster cluster;
@@ -77,7 +82,12 @@ final class Workload {
     private final Map<TableName, Created> created = new HashMap<>();
     private final Map<String, List<CompletableFuture<?>>> opens = new HashMap<>();
 
-    /** Opens that were under way beside another of the same stream. */
+    private final List<Sort> sorts = new ArrayList<>();
+
+    /** For each table, the step at which each commit ended. One that has not may be stored at any time. */
+    private final Map<TableName, List<Long>> commitEnds = new HashMap<>();
+
+    /** Opens that were under way beside another of the same stream, and sorts beside one by other terms. */
     private final IdentityHashMap<CompletableFuture<?>, Boolean> contested = new IdentityHashMap<>();
 
     private int mostUnfinished = MOST_UNFINISHED;
@@ -199,12 +209,7 @@ final class Workload {
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case LIST -> track(action, client, table, client.list());
             case ADD_COLUMN -> track(action, client, table, client.changeColumns(table));
-            case SORT ->
-                track(
-                        action,
-                        client,
-                        table,
-                        client.sortBy(table, dice.pick(List.of(List.of("id"), List.of("id desc"), List.<String>of()))));
+            case SORT -> sort(client, table);
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");
@@ -237,6 +242,20 @@ final class Workload {
                 writers.removeFirst();
             }
         });
+    }
+
+    private void sort(Client client, TableName table) {
+        List<String> terms = dice.pick(List.of(List.of("id"), List.of("id desc"), List.<String>of()));
+        var sort = new Sort(table, terms, client.sortBy(table, terms));
+        sorts.removeIf(other -> other.outcome.isDone());
+        for (Sort other : sorts) {
+            if (other.table.equals(table) && !other.terms.equals(terms)) {
+                contested.put(other.outcome, true);
+                contested.put(sort.outcome, true);
+            }
+        }
+        sorts.add(sort);
+        track(Action.SORT, client, table, sort.outcome);
     }
 
     /** It takes the streams' names, which must not matter to either. */
@@ -338,6 +357,12 @@ final class Workload {
         String what = action + " of " + table + " by " + client.host() + " from step " + began;
         world.note(() -> what);
         unfinished.add(new Operation(action, client, table, what, outcome));
+        if (action == Action.COMMIT) {
+            List<Long> ends = commitEnds.computeIfAbsent(table, _ -> new ArrayList<>());
+            int index = ends.size();
+            ends.add(Long.MAX_VALUE);
+            outcome.whenComplete((_, _) -> ends.set(index, world.steps()));
+        }
         outcome.whenComplete((value, thrown) -> {
             if (thrown == null) {
                 world.note(() -> what + " gave " + value);
@@ -356,6 +381,12 @@ final class Workload {
         });
     }
 
+    private long commitsSince(TableName table, long step) {
+        return commitEnds.getOrDefault(table, List.of()).stream()
+                .filter(end -> end >= step)
+                .count();
+    }
+
     private boolean mayFail(Action action, TableName table, long named, long began, boolean hadRival, ErrorCode code) {
         Losses losses = cluster.auditors().ledger().losses();
         boolean undone = losses.touchedSince(table, named);
@@ -372,9 +403,10 @@ final class Workload {
                         || known.step >= named
                         || cluster.auditors().ledger().mayBeDropped(known.tableId);
             }
-            case TRANSACTION_FENCED -> action == Action.COMMIT || losses.hasStoppedStreams(table);
+            case TRANSACTION_FENCED -> action == Action.COMMIT || undone || losses.wasShutSince(table, named);
             case COMMIT_FORGOTTEN ->
-                action == Action.COMMIT || action == Action.SORT || losses.hasStoppedStreams(table);
+                (action == Action.SORT && (hadRival || undone))
+                        || (action == Action.COMMIT && (undone || commitsSince(table, began) > HOLDERS_REMEMBERED));
             // Staged rows are encoded before they are acknowledged.
             case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.couldNotEncode(table, began);
             case NO_SUCH_TRANSACTION -> undone;
@@ -383,7 +415,11 @@ final class Workload {
             case TABLE_EXISTS -> action == Action.CREATE;
             case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN || action == Action.SORT;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.
-            case STREAM_FENCED -> action == Action.APPEND || hadRival || undone || losses.hasStoppedStreams(table);
+            case STREAM_FENCED ->
+                action == Action.APPEND
+                        || (action == Action.OPEN && hadRival)
+                        || undone
+                        || losses.wasShutSince(table, named);
             // A reader that outlasts the retention period, or cannot reach the store, fails loudly.
             case UNAVAILABLE -> action == Action.SCAN || action == Action.SCAN_BASE;
             default -> false;

@@ -42,6 +42,8 @@ class SeedsTest {
                                 "a stray landed beyond a link",
                                 "a log moved to another bucket",
                                 "a loss was accepted",
+                                "a backup followed a loss",
+                                "the level rose amid faults",
                                 "a batch was given up",
                                 "an undone position was refused",
                                 "another table's position was refused",

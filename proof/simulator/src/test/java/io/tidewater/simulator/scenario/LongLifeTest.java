@@ -45,6 +45,20 @@ class LongLifeTest {
     }
 
     @Test
+    void aNodeForgetsTheSchemasOfADroppedTable() {
+        story.write(5);
+        byte[] rows = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, 0, 0));
+        var append = new Call.Append(
+                ORDERS, story.tablet(0).definition().id(), 0, "job", 1, 0, 1, 0, null, RowFormat.NATIVE, rows);
+        var owner = story.owner();
+        assertThat(owner.knowsSchemasOf(append)).isTrue();
+
+        story.await(story.client.drop(ORDERS));
+
+        assertThat(owner.knowsSchemasOf(append)).isFalse();
+    }
+
+    @Test
     void theLastBatchIsToldFromOtherRowsAfterATrimASplitAndATakeover() {
         story.await(story.open("job").append(5));
         story.cleanUp();

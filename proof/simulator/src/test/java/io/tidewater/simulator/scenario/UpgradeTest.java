@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,9 +35,19 @@ class UpgradeTest {
     private final Map<String, byte[]> objects = story.cluster.store().objects();
     private final Machine first = story.cluster.machines().getFirst();
 
+    /** What an old node leaves has nothing of a later level, and the nodes that find it are of this release. */
     @BeforeEach
     void write() {
         story.write(5);
+        story.cluster.machines().forEach(machine -> machine.install(Levels.NEWEST));
+    }
+
+    @AfterEach
+    void theLevelGoesOnToTheNewest() {
+        long rows = story.rows();
+        story.until(() -> level() == Levels.NEWEST);
+        story.write(1);
+        assertThat(story.rows()).isEqualTo(rows + 1);
     }
 
     @ParameterizedTest
@@ -167,6 +178,10 @@ class UpgradeTest {
     }
 
     private boolean isUpgraded() {
-        return ClusterFile.read(objects.get(Keys.CLUSTER)).level() == Levels.LOWEST;
+        return level() == Levels.LOWEST;
+    }
+
+    private int level() {
+        return ClusterFile.read(objects.get(Keys.CLUSTER)).level();
     }
 }
