@@ -2,13 +2,12 @@
 
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 
 import pytest
 
 from frail import FrailCluster
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S
-from known import known, the_fault
 from repairs import NO_PACKS, TABLE, Writer, create, delete, post, shards_of, stop_nodes
 from test_accept_loss import AWAY
 from test_backup import NEW, VAULT, connect, kill_at, refusal, serve
@@ -63,7 +62,7 @@ def test_a_retention_does_not_come_back_with_a_shortened_log(frail: FrailCluster
     assert frail.json("table", "describe", TABLE).get("retention") is None
 
 
-@pytest.mark.parametrize("tablet", [pytest.param(0, marks=known("restore shuts only the home")), 1])
+@pytest.mark.parametrize("tablet", [0, 1])
 def test_a_loss_that_parts_a_restored_tables_rows_from_its_offsets_stops_its_streams(
     frail: FrailCluster, tablet: int
 ) -> None:
@@ -82,13 +81,10 @@ def test_a_loss_that_parts_a_restored_tables_rows_from_its_offsets_stops_its_str
     frail.run("accept-loss", "--yes")
 
     for store in ("s3://lake/frail", NEW):
-        half_restored = store == NEW and tablet == 0
         frail.env["TIDEWATER_STORE"] = store
-        frail.run("verify", expect=int(half_restored))
+        frail.run("verify")
         frail.start_nodes()
-        refused = post(frail, f"{TABLE}/streams/{AWAY}/open").get("message", "")
-        with the_fault() if half_restored else nullcontext():
-            assert ("until its restore has finished" if half_restored else "was stopped") in refused, store
+        assert "was stopped" in post(frail, f"{TABLE}/streams/{AWAY}/open").get("message", ""), store
         stop_nodes(frail)
 
 

@@ -55,31 +55,6 @@ def test_a_commit_that_ends_in_nulls_is_confirmed_after_the_level_rises(frail: F
         assert "code" not in again
 
 
-@known("a restore of one table does not carry its committed parts")
-def test_a_part_is_committed_once_across_a_restore_of_its_table(frail: FrailCluster) -> None:
-    part = {"op": "append", "purpose": "part", "table": TABLE, "stream": str(uuid4()), "format": "jsonl"}
-    place = dict.fromkeys(["tablet", "token", "offset", "sequence", "schema_id"], 0)
-
-    def stage_and_commit(client: tidewater.Client) -> None:
-        rows = base64.b64encode(b'{"note": "once"}').decode()
-        frail.call({**part, **place, "table_id": client.describe_table(TABLE).id, "rows": rows})
-        with suppress(tidewater.TidewaterError):
-            client.transaction(TABLE, "job").commit(parts=[f"{part['stream']}.1"])
-
-    frail.start_nodes()
-    create(frail)
-    with connect(frail) as client:
-        stage_and_commit(client)
-        assert frail.json("backup", "--to", "s3://lake/vault")["rows"] == 1
-        client.drop_table(TABLE)
-        frail.run("restore", "--from", "s3://lake/vault", "--table", TABLE)
-        stage_and_commit(client)
-
-    stored = frail.count(TABLE)
-    with the_fault():
-        assert stored == 1
-
-
 @known("a node of 0.3 refuses a change after any other, and the client no longer tries again")
 def test_a_change_of_one_rule_outlasts_a_change_of_another_on_an_old_node(
     frail: FrailCluster, monkeypatch: pytest.MonkeyPatch

@@ -145,3 +145,14 @@ def test_so_is_one_under_a_name_that_came_after_the_handle(
     assert b"open the transaction again" in cluster.run(*words, handle, expect=1).stderr
     cluster.run(*words, opened(cluster, table))
     assert cluster.count(table, "--where", f"{name} = 7") == cluster.count(table, "--where", "id = 3") == 1
+
+
+def test_but_the_repeat_of_a_stored_commit_is_confirmed(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    (tmp_path / "added=7").mkdir()
+    (tmp_path / "added=7/part.csv").write_text("id\n3\n")
+    words = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
+    first = cluster.json(*words)
+    cluster.run("table", "add-column", table, "added", "int")
+
+    assert cluster.json(*words) == first
+    assert cluster.count(table, "--where", "id = 3") == 1

@@ -724,6 +724,15 @@ components:
               digest: {type: integer, format: int64}
               earlier_schema: {type: boolean}
               schema_id: {type: integer, format: int32}
+        committed:
+          type: array
+          description: The hashes of recently committed batches' places and rows.
+          items:
+            type: object
+            required: [place, hash]
+            properties:
+              place: {type: integer, format: int64}
+              hash: {type: integer, format: int64}
     SetDefaultRetentionCall:
       type: object
       required: [op, namespace, from_revision]

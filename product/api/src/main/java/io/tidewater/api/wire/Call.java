@@ -1,5 +1,6 @@
 package io.tidewater.api.wire;
 
+import io.tidewater.api.transaction.CommittedState;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -411,6 +412,7 @@ public sealed interface Call<R extends Reply> {
      * one of those names has been opened here or has been given a later state. Tokens are not taken over.
      *
      * @param stoppedTransactions the names of those that were stopped after a loss. A stopped stream has the highest epoch
+     * @param committed the batches of recent parts. They are passed over below level 4
      */
     @JsonTypeName("adopt_writers")
     record AdoptWriters(
@@ -420,7 +422,8 @@ public sealed interface Call<R extends Reply> {
             List<StreamState> streams,
             List<TransactionState> transactions,
             List<String> stoppedTransactions,
-            @Nullable List<KeyState> keys)
+            @Nullable List<KeyState> keys,
+            @Nullable List<CommittedState> committed)
             implements ToTablet<Reply.Done> {}
 
     /**

@@ -92,7 +92,8 @@ public final class RestoreCommand extends Action {
             long objectsWritten,
             long bytesWritten,
             List<Loss> losses,
-            List<CursorAhead> cursorsAhead) {}
+            List<CursorAhead> cursorsAhead,
+ List<TableName> tablesHalfRestored) {}
 
     @Override
     public Exit run(Terminal terminal) {
@@ -161,7 +162,7 @@ public final class RestoreCommand extends Action {
                     shop.progress().objects(),
                     shop.progress().bytes(),
                     outcome.result().losses(),
-                    outcome.result().cursorsAhead());
+                    outcome.result().cursorsAhead(), outcome.halfRestored());
             report(terminal, report, describe(report, to, job.written(shop)));
             return outcome.finished() ? Exit.DONE : Exit.FAILED;
         }
@@ -179,6 +180,8 @@ public final class RestoreCommand extends Action {
         if (report.losses.size() > LOSSES_SHOWN) {
             lines.add("  and " + Units.number(report.losses.size() - LOSSES_SHOWN) + " more, which --json lists");
         }
+        report.tablesHalfRestored.forEach(table -> lines.add(table
+                + " was only half restored in the source, so its writers cannot resume. Drop it, and run `tidewater restore --table` again."));
         lines.addAll(JobsAhead.describe(report.cursorsAhead));
         String contents = Words.counted(report.tables, "table") + " and " + Words.counted(report.rows, "row")
                 + (report.asOfMillis == null ? "" : ", as of " + Units.instant(report.asOfMillis));

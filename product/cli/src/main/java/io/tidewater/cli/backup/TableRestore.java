@@ -87,8 +87,9 @@ final class TableRestore {
             throw failure;
         }
         if (staged.writer != null) {
-            session.await(staged.writer.commit(RestoringTransaction.cursorOf(staged.source, staged.rowsCounted)));
-            if (staged.writer.table().rules().restoring() != null) {
+            boolean marked = staged.writer.table().rules().restoring() != null;
+            session.await(staged.writer.commit(RestoringTransaction.cursorOf(staged.source, marked, staged.rowsCounted)));
+            if (marked) {
                 change(staged.writer.table(), new DefinitionChange.FinishRestore());
             }
         }
@@ -244,12 +245,17 @@ final class TableRestore {
                 .map(stream -> new StreamState(stream.name(), 0, stream.nextOffset(), stream.cursor(), stream.epoch()))
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(
-                        new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of(), null))));
+                        new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of(), null, null))));
         tablet.keys().stream()
                 .map(SavedKey::state)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
-                        target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some))));
+                        target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some, null))));
+        tablet.committed().stream()
+                .map(batch -> new CommittedState(batch.place(), batch.hash()))
+                .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
+                .forEach(some -> session.await(session.call(new Call.AdoptWriters(
+                        target, table.id(), tablet.index(), List.of(), List.of(), List.of(), null, some))));
         tablet.transactions().stream()
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
@@ -262,6 +268,6 @@ final class TableRestore {
                                 .filter(SavedTransaction::stopped)
                                 .map(SavedTransaction::name)
                                 .toList(),
-                        null))));
+null, null))));
     }
 }

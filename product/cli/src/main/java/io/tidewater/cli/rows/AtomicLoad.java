@@ -1,5 +1,6 @@
 package io.tidewater.cli.rows;
 
+import java.util.function.BooleanSupplier;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -26,11 +27,11 @@ record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal ter
     }
 
     /** A load in the names that a handle knows would ignore such a folder, and leave its column null. */
-    void refuseFoldersOfLaterNames(TableDefinition known, TableDefinition now) {
+    void refuseFoldersOfLaterNames(TableDefinition known, TableDefinition now, BooleanSupplier isRepeat) {
         var since = new SchemaHistory(now.history().schemas().subList(known.schemaId(), now.schemaId() + 1));
         for (Input input : inputs) {
             for (String name : input.folders().unusedBy(known.schema())) {
-                if (since.columnOnceCalled(name).isPresent()) {
+                if (since.columnOnceCalled(name).isPresent() && !isRepeat.getAsBoolean()) {
                     throw new TidewaterException(
                             ErrorCode.SCHEMA_CONFLICT,
                             "folders named " + name

@@ -146,6 +146,10 @@ final class StreamCalls {
                 Stream.ofNullable(call.keys())
                         .flatMap(List::stream)
                         .map(SavedKey::adopted)
+                        .toList(),
+                Stream.ofNullable(context.env().level().current() >= 4 ? call.committed() : null)
+                        .flatMap(List::stream)
+                        .map(each -> new LogRecord.AdoptedBatch(each.place(), each.hash()))
                         .toList());
         return context.log().submit(record, Pace.NOW).thenApply(outcome -> {
             Optional.ofNullable(context.manifest().find(record.tablet())).ifPresent(keys::watch);

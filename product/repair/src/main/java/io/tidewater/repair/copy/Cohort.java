@@ -1,5 +1,6 @@
 package io.tidewater.repair.copy;
 
+import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
@@ -236,6 +237,7 @@ final class Cohort {
         TableDefinition table = first.definition;
         var found = new ArrayList<Misfit>();
         var tablets = new ArrayList<>(List.of(first.image));
+        var remnants = new ArrayList<>(List.of(first.image.asRemnant(table, first.logIsShort)));
         for (int index = 1; index < table.tablets(); index++) {
             var ref = new TabletRef(table.name(), table.id(), index);
             long published = home.published().get(index);
@@ -247,19 +249,24 @@ final class Cohort {
                 if (home.installedSchemas() > 0) {
                     image = image.withFlaw("tablet " + index + " is gone, with its streams and its unpublished rows");
                 }
+                remnants.add(image.asRemnant(null, false));
             } else {
                 if (seen.definition.schemaId() > first.definition.schemaId()) {
                     found.add(new Misfit(ref, "later schema", first.definition.schemaId()));
                     table = seen.definition.schemaId() > table.schemaId() ? seen.definition : table;
                 }
                 image = seen.image.recalling(merges.getOrDefault(ref, Map.of()), published);
-                if (seen.logIsShort
-                        && seen.definition.rules().restoring() != null
-                        && first.definition.rules().restoring() == null) {
-                    image = image.withStreams(all -> all.stopAll(seen.image.index(), first.definition.tablets()))
-                            .withFlaw(
-                                    "tablet " + index + " may have lost the offsets that the table's restore gave it");
+                boolean lacksTheEndOfItsRestore = seen.definition.rules().restoring() != null
+                        && first.definition.rules().restoring() == null
+                        && home.installedSchemas() == first.definition.schemas().size();
+                if (lacksTheEndOfItsRestore) {
+                    found.add(new Misfit(ref, "still shut", home.installedSchemas()));
                 }
+                remnants.add(image.asRemnant(
+                        seen.definition,
+                        seen.logIsShort
+                                || lacksTheEndOfItsRestore
+                                || seen.definition.schemaId() > first.definition.schemaId()));
             }
             TabletImage fitted = image.fittedTo(published, table.tablets());
             if (fitted.flaws().size() > image.flaws().size()) {
@@ -270,7 +277,12 @@ final class Cohort {
         if (!found.isEmpty() && !lasting.test(found)) {
             return false;
         }
-        images.add(new TableImage(table, home.base(), tablets));
+        var image = new TableImage(table, home.base(), tablets);
+        // A restore that is only under way is no damage, and must not fail a backup.
+        images.add(
+                remnants.stream().anyMatch(TornRestore.Remnant::harmed)
+                        ? image.despite(new TornRestore(first.definition, image.hasBase(), first.image.transactions(), remnants))
+                        : image);
         return true;
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.repair.copy;
 
+import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
@@ -54,6 +56,33 @@ public record TableImage(TableDefinition definition, BaseTable base, List<Tablet
 
     public TableImage withTablets(UnaryOperator<TabletImage> change) {
         return new TableImage(definition, base, tablets.stream().map(change).toList());
+    }
+
+    public boolean isHalfRestored() {
+        return RestoringTransaction.isUnfinished(definition, tablets.getFirst().transactions());
+    }
+
+    /** Stops the writers whose offsets count rows of a restore that never committed them, or whose objects are lost. */
+    public TableImage withoutTrustInMissingRows() {
+        return stoppedIfItLacksRows(new TornRestore(
+                definition,
+                hasBase(),
+                tablets.getFirst().transactions(),
+                tablets.stream().map(tablet -> tablet.asRemnant(definition, false)).toList()));
+    }
+
+    TableImage despite(TornRestore restore) {
+        return stoppedIfItLacksRows(restore).withTablets(tablet -> restore.mayLackOffsets(tablet.index())
+                ? tablet.withStreams(all -> all.stopAll(tablet.index(), tablets.size()))
+                        .withFlaw("tablet " + tablet.index() + " may have lost the offsets that the table's restore gave it")
+                : tablet);
+    }
+
+    private TableImage stoppedIfItLacksRows(TornRestore restore) {
+        return restore.mayLackRows()
+                ? withTablets(tablet -> tablet.withTransactions(RestoringTransaction::givenUp)
+                        .lacking("it is half restored, and may lack the rows that `restore --table` was to bring"))
+                : this;
     }
 
     TabletRef refOf(TabletImage tablet) {

@@ -1,5 +1,8 @@
 package io.tidewater.repair.copy;
 
+import org.jspecify.annotations.Nullable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.text.Words;
@@ -72,6 +75,11 @@ public record TabletImage(
                                 .map(TabletImage::withoutLeftOut)
                                 .toList())
                         .lacking(Words.counted(lost, "row") + " went with lost log objects");
+    }
+
+    TornRestore.Remnant asRemnant(@Nullable TableDefinition own, boolean logIsShort) {
+        return new TornRestore.Remnant(
+                own, logIsShort || !flaws.isEmpty(), streams, !keys.isEmpty(), sealedThrough > 0 || !generations.isEmpty());
     }
 
     private static long rowsLeftOutOf(Generation generation) {

@@ -1,5 +1,6 @@
 package io.tidewater.repair.restore;
 
+import java.util.concurrent.ConcurrentSkipListSet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Retention;
@@ -46,8 +47,9 @@ public final class Restore implements Source.Sink {
      * How a run ended.
      *
      * @param finished false if the source has losses that were not accepted. No node starts on it then
+     * @param halfRestored the tables whose own restore had not finished in the source
      */
-    public record Outcome(boolean finished, Provenance source, RunResult result) {}
+    public record Outcome(boolean finished, Provenance source, RunResult result, List<TableName> halfRestored) {}
 
     private final NewCluster cluster;
     private final Workshop shop;
@@ -55,6 +57,7 @@ public final class Restore implements Source.Sink {
     private final Cursors cursors = new Cursors();
     private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
     private final Set<TableName> harmed = ConcurrentHashMap.newKeySet();
+    private final Set<TableName> halfRestored = new ConcurrentSkipListSet<>();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
@@ -137,7 +140,7 @@ public final class Restore implements Source.Sink {
                                         + Instant.ofEpochMilli(finished.entry().beganAtMillis())
                                         + ", and a finished restore cannot be brought up to date");
                             }
-                            return open(first, finished, to);
+                            return open(first, finished, to, List.of());
                         }));
     }
 
@@ -145,9 +148,9 @@ public final class Restore implements Source.Sink {
         return runs.read(1).thenApply(first -> first.orElseThrow().entry());
     }
 
-    private static CompletableFuture<Outcome> open(RunEntry first, Runs.Run finished, Destination to) {
+    private static CompletableFuture<Outcome> open(RunEntry first, Runs.Run finished, Destination to, List<TableName> halfRestored) {
         return to.open(first.id(), first.source().shards())
-                .thenApply(_ -> new Outcome(true, finished.entry().source(), finished.result()));
+                .thenApply(_ -> new Outcome(true, finished.entry().source(), finished.result(), halfRestored));
     }
 
     private static CompletableFuture<Outcome> fill(
@@ -159,12 +162,13 @@ public final class Restore implements Source.Sink {
                             Provenance provenance = copied.getKey().provenance();
                             Restore restore = copied.getValue();
                             RunResult result = restore.result(copied.getKey());
+List<TableName> halfRestored = List.copyOf(restore.halfRestored);
                             if (!result.losses().isEmpty() && !acceptsLosses) {
-                                return Futures.completed(new Outcome(false, provenance, result));
-                            }
+                                return Futures.completed(new Outcome(false, provenance, result, halfRestored));
+}
                             return restore.storeStates(run.number())
                                     .thenCompose(_ -> runs.finish(run, provenance, result))
-                                    .thenCompose(finished -> open(first, finished, to));
+                                    .thenCompose(finished -> open(first, finished, to, halfRestored));
                         }));
     }
 
@@ -242,12 +246,16 @@ public final class Restore implements Source.Sink {
                 .thenCompose(_ -> repacker.ended());
     }
 
-    private void add(TableMove.Moved moved) {
+    private void add(TableMove.Moved copied) {
+        var moved = new TableMove.Moved(copied.image().withoutTrustInMissingRows(), copied.rows(), copied.keys(), copied.packs());
+        if (copied.image().isHalfRestored()) {
+            halfRestored.add(moved.image().name());
+        }
         cursors.add(moved.image());
         tables.increment();
         rows.add(moved.rows());
         shop.countTable();
-        if (!moved.image().flaws().isEmpty()) {
+        if (!copied.image().flaws().isEmpty()) {
             lose(lossOf(moved));
         }
         states.add(harmed.contains(moved.image().name()) ? withoutRetention(moved) : moved);

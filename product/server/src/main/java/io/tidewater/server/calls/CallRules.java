@@ -184,6 +184,7 @@ public final class CallRules {
     private static void writers(Call.AdoptWriters adopt) {
         tableId(adopt.tableId());
         require(adopt.tablet() == 0 || adopt.transactions().isEmpty(), "only tablet 0 has transactions");
+        require(adopt.tablet() == 0 || adopt.committed() == null, "only tablet 0 has parts");
         for (StreamState stream : adopt.streams()) {
             name("name", stream.name(), Limits.MAX_STREAM_NAME_LENGTH);
             within("next_offset", stream.nextOffset(), 0, MAX_COUNTER);

@@ -344,8 +344,16 @@ public sealed interface LogRecord {
 
     /** Takes over the streams, transactions and keys of the table that this one is being restored from, all or none. */
     record Adopted(
-            TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions, List<SavedKey> keys)
-            implements OfTablet {}
+            TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions, List<SavedKey> keys,
+            @Since(4) @Nullable List<AdoptedBatch> committed)
+            implements OfTablet {
+        public Adopted {
+            // An absent list is read as an empty one, which a log at level 3 must not have.
+            committed = committed == null || committed.isEmpty() ? null : committed;
+        }
+    }
+
+    record AdoptedBatch(long place, long hash) {}
 
     record AdoptedStream(
             String name, long nextOffset, @Nullable String cursor, long epoch) {}

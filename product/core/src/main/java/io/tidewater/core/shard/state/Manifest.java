@@ -415,6 +415,9 @@ public final class Manifest implements LogState {
         writers.streams().forEach(tablet.streams()::adopt);
         writers.transactions().forEach(tablet.transactions()::adopt);
         writers.keys().forEach(tablet.keys()::addIfNew);
+        if (writers.committed() != null) {
+            writers.committed().forEach(batch -> tablet.staged().remember(new SavedTablet.CommittedBatch(batch.place(), batch.hash(), writtenAtMillis)));
+        }
         return Outcome.DONE;
     }
 

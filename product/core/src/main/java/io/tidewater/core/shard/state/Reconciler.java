@@ -1,5 +1,7 @@
 package io.tidewater.core.shard.state;
 
+import java.util.stream.IntStream;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Retention;
@@ -52,6 +54,7 @@ public final class Reconciler {
     private final Set<TableName> vanished = new TreeSet<>();
     private final Set<TableName> holed = new TreeSet<>();
     private final Set<TableName> ahead = new TreeSet<>();
+    private final Set<TabletRef> lackingOffsets = new HashSet<>();
     private final SortedMap<TableName, Retention.ByName> retentions = new TreeMap<>();
     private final Map<Tablet, TableDefinition> formerDefinitions = new LinkedHashMap<>();
 
@@ -132,7 +135,10 @@ public final class Reconciler {
         long published = home.published().get(index);
         return away == null
                 ? (published > 0 || home.installedSchemas() > 0) && !holder.hasTombstone(table.id())
-                : published > away.generations().mergedThrough();
+                : published > away.generations().mergedThrough()
+                        || (away.definition().rules().restoring() != null
+                                && table.rules().restoring() == null
+                                && home.installedSchemas() == table.schemas().size());
     }
 
     /** That is a drop, a version or a schema. */
@@ -285,28 +291,46 @@ public final class Reconciler {
         tablet.transactions().replaceAll(SavedTransaction::stoppedIfItHasRows);
     }
 
-    /** A restore of one table logs its rows at the home and its offsets at each tablet. Only their marks show that one side is lost. */
     private void stopWritersOfATornRestore(Tablet home) {
+        if (woundBack.isEmpty()) {
+            return;
+        }
         TableDefinition table = home.definition();
-        String mark = table.rules().restoring();
-        boolean lacksRows = mark != null
-                && home.transactions().entries().stream()
-                        .noneMatch(run -> RestoringTransaction.hasCommitted(run, mark));
-        for (int index = 1; index < table.tablets(); index++) {
-            Manifest holder = holderOf(table, index);
-            Tablet away = tabletOf(holder, table, index);
-            if (away == null) {
-                continue;
+        List<SavedTransaction> transactions = home.transactions().entries();
+        var restore = new TornRestore(
+                table,
+                home.home().base().snapshotId() != null,
+                transactions,
+                IntStream.range(0, table.tablets())
+                        .mapToObj(index -> remnantOf(table, index))
+                        .toList());
+        boolean lacksRows = restore.mayLackRows();
+        for (int index = 0; index < table.tablets(); index++) {
+            Tablet tablet = tabletOf(holderOf(table, index), table, index);
+            if (lacksRows && tablet != null) {
+                noteHole(tablet);
             }
-            boolean finished = away.definition().rules().restoring() == null;
-            if (finished && lacksRows) {
-                noteHole(home);
-                noteHole(away);
-            } else if (!finished && !lacksRows && woundBack.contains(holder.shard())) {
-                ahead.add(table.name());
-                away.streams().stopAll(index, table.tablets());
+            if (restore.mayLackOffsets(index)) {
+                lackingOffsets.add(new TabletRef(table.name(), table.id(), index));
             }
         }
+        if (lacksRows) {
+            RestoringTransaction.giveUp(table, home.transactions());
+        }
+    }
+
+    private TornRestore.Remnant remnantOf(TableDefinition table, int index) {
+        Manifest holder = holderOf(table, index);
+        Tablet tablet = tabletOf(holder, table, index);
+        return tablet == null
+                ? new TornRestore.Remnant(null, true, List.of(), false, false)
+                : new TornRestore.Remnant(
+                        tablet.definition(),
+                        woundBack.contains(holder.shard()) || tablet.definition().schemaId() != table.schemaId(),
+                        tablet.streams().entries(),
+                        tablet.keys().size() > 0,
+                        tablet.generations().sealedThrough() > 0
+                                || !tablet.generations().unmerged().isEmpty());
     }
 
     private void matchHomes(Manifest manifest) {
@@ -366,7 +390,7 @@ public final class Reconciler {
     /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */
     private void level(Tablet tablet, long published) {
         Generations generations = tablet.generations();
-        if (published > generations.sealedThrough()) {
+        if (published > generations.sealedThrough() || lackingOffsets.contains(tablet.ref())) {
             ahead.add(tablet.ref().table());
             tablet.streams().stopAll(tablet.index(), tablet.definition().tablets());
         }

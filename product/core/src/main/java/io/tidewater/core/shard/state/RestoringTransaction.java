@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.state;
 
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -20,6 +21,7 @@ public final class RestoringTransaction {
     private static final String PREFIX = "restore-";
     private static final String BACKUP = "the backup of ";
     private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-fA-F-]{36}");
+    private static final String MARKED = ", into a table that was shut";
     private static final String AFTER_SOURCE = "; rows that writers had counted: ";
     private static final Pattern COUNT = Pattern.compile(AFTER_SOURCE + "(-?\\d{1,18})$");
 
@@ -44,8 +46,8 @@ public final class RestoringTransaction {
         }
     }
 
-    public static String cursorOf(Provenance source, long rowsCounted) {
-        return describe(source) + AFTER_SOURCE + rowsCounted;
+    public static String cursorOf(Provenance source, boolean marked, long rowsCounted) {
+        return describe(source) + (marked ? MARKED : "") + AFTER_SOURCE + rowsCounted;
     }
 
     /** What the new table's rules hold until the restore has finished. */
@@ -58,9 +60,9 @@ public final class RestoringTransaction {
         return mark.startsWith(tableId + " of " + BACKUP);
     }
 
-    /** Whether this transaction has committed the rows of the restore that has this mark. */
-    static boolean hasCommitted(SavedTransaction run, String mark) {
-        return run.commits() > 0 && (PREFIX + mark).startsWith(run.name() + " of ");
+    /** If so, a tablet that no longer has the mark has outlasted the restore. */
+    static boolean markedItsTable(SavedTransaction run) {
+        return run.cursor() != null && run.cursor().contains(MARKED);
     }
 
     /** Whether a home with these transactions was restored alone. */
@@ -72,13 +74,33 @@ public final class RestoringTransaction {
     public static boolean isFrom(TransactionState run, Provenance source) {
         return source.asOfMillis() != null
                 && run.cursor() != null
-                && COUNT.matcher(run.cursor()).replaceFirst("").equals(describe(source));
+                && COUNT.matcher(run.cursor()).replaceFirst("").replace(MARKED, "").equals(describe(source));
     }
 
-    /** Below level 4 only the transaction shows it. */
     public static boolean isUnfinished(TableDefinition table, List<SavedTransaction> transactions) {
-        return table.rules().restoring() != null
-                || transactions.stream().anyMatch(each -> each.commits() == 0 && isNamed(each.name()));
+        return table.rules().restoring() != null || awaitsRows(table, transactions);
+    }
+
+    /** Below level 4 only the transaction shows it. One that is stopped has been given up. */
+    static boolean awaitsRows(TableDefinition table, List<SavedTransaction> transactions) {
+        String mark = table.rules().restoring();
+        return mark == null
+                ? transactions.stream().anyMatch(run -> run.commits() == 0 && !run.stopped() && isNamed(run.name()))
+                : transactions.stream()
+                        .noneMatch(run -> run.commits() > 0 && (PREFIX + mark).startsWith(run.name() + " of "));
+    }
+
+    /** Leaves a stopped transaction without commits, by which a repair that was cut short knows the table again. */
+    static void giveUp(TableDefinition table, Transactions transactions) {
+        if (!isAmong(transactions.entries())) {
+            transactions.adopt(new LogRecord.AdoptedTransaction(nameFor(table), 0, 0, null, true));
+        }
+        transactions.replaceAll(RestoringTransaction::givenUp);
+    }
+
+    /** Stops it, if it is a restore's that has not committed. */
+    public static SavedTransaction givenUp(SavedTransaction run) {
+        return run.commits() == 0 && isNamed(run.name()) ? run.asStopped() : run;
     }
 
     private static String describe(Provenance source) {

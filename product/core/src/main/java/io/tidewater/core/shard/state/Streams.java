@@ -410,6 +410,10 @@ public final class Streams {
         return new StreamState(entry.name(), entry.token(), entry.nextOffset(), entry.cursor(), entry.epoch());
     }
 
+    static boolean hasBeenOpened(StreamEntry entry) {
+        return !entry.writer().equals(NO_WRITER) && !isStopped(entry);
+    }
+
     private static boolean isStopped(StreamEntry entry) {
         return entry.epoch() == Long.MAX_VALUE && entry.writer().equals(STOPPER);
     }

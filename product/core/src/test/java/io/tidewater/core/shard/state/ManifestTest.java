@@ -100,7 +100,7 @@ class ManifestTest {
         List<SavedKey> rest = IntStream.range(1, Limits.MAX_KEYS_PER_TABLET)
                 .mapToObj(key -> new SavedKey(0, key, 1000, 0, 0))
                 .toList();
-        applyAsItIs(new LogRecord.Adopted(CLICKS, List.of(), List.of(), rest));
+        applyAsItIs(new LogRecord.Adopted(CLICKS, List.of(), List.of(), rest, null));
 
         assertThat(applyAsItIs(post("new", 7, 1000))).hasFieldOrPropertyWithValue("code", ErrorCode.TOO_MANY_KEYS);
         assertThat(applyAsItIs(post("first", 7, 1000))).isEqualTo(Outcome.DONE);

@@ -261,7 +261,7 @@ class TransactionsTest {
                 HOME,
                 List.of(new LogRecord.AdoptedStream(name, offset, null, 0)),
                 List.of(new LogRecord.AdoptedTransaction(name, commits, 0, null, false)),
-                List.of());
+                List.of(), null);
     }
 
     private static StagedBatch batch(int index, String listKey) {
