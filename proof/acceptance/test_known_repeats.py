@@ -1,9 +1,7 @@
 """Repeats that are not recognised, and a race that a new client loses on an old node."""
 
-import base64
 from contextlib import suppress
 from typing import Any
-from uuid import uuid4
 
 import pytest
 import tidewater

@@ -1,6 +1,5 @@
 """What the guarantees assume away: a store that loses confirmed writes, and every trace of them."""
 
-import json
 import os
 import subprocess
 
@@ -10,10 +9,9 @@ from frail import FrailCluster
 from harness import PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete
 from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
-from test_restore import back_up_one_row
 
 
 @known("K2: nothing shows a loss since the last heartbeat")
@@ -33,26 +31,6 @@ def test_a_log_that_loses_its_end_as_every_node_dies_is_not_served_short(frail: 
     plan = frail.json("accept-loss", "--dry-run")
     with the_fault():
         assert plan.get("tables") == [TABLE]
-
-
-@known("N6: without its origin a ticket is only numbers")
-def test_an_old_clients_ticket_is_refused_by_a_bucket_that_was_wound_back_unnoticed(frail: FrailCluster) -> None:
-    backup = back_up_one_row(frail)
-    frail.start_nodes()
-    Writer(frail).append("lost")
-    ticket = post(frail, f"{TABLE}/seal")
-    ticket.pop("origin", None)
-    stop_nodes(frail)
-    put_back(frail, backup)
-    frail.start_nodes()
-    Writer(frail).append("new")
-    post(frail, f"{TABLE}/checkpoint")
-
-    reply = post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode())
-
-    with the_fault():
-        assert "metadata_location" not in reply
-    assert reply["code"] == "bad_ticket"
 
 
 @known("K154: a restore finds tables only through the logs")

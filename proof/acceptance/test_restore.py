@@ -531,3 +531,20 @@ def test_a_node_that_was_paused_at_its_claim_does_not_serve_a_log_that_was_put_b
         put_back(frail, backup)
 
     wake_and_expect_no_owner(frail, shard)
+
+
+def test_a_ticket_without_its_origin_is_refused_by_a_bucket_that_was_wound_back_unnoticed(frail: FrailCluster) -> None:
+    backup = back_up_one_row(frail)
+    frail.start_nodes()
+    Writer(frail).append("lost")
+    ticket = post(frail, f"{TABLE}/seal")
+    ticket.pop("origin", None)
+    stop_nodes(frail)
+    put_back(frail, backup)
+    frail.start_nodes()
+    Writer(frail).append("new")
+    post(frail, f"{TABLE}/checkpoint")
+
+    reply = post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode())
+
+    assert reply["code"] == "bad_ticket"

@@ -121,7 +121,7 @@ def test_a_half_restored_table_takes_no_writer_and_passes_for_no_whole_one(frail
                 write(TABLE, "load-1")
         with pytest.raises(tidewater.TidewaterError, match=shut):
             client.stage(TABLE, [{"id": 0}])
-    assert "is being restored from the last backup" in refusal(frail, "backup", "--to", MONDAY)
+    assert "is being restored from the last backup" in refusal(frail, "backup", "--to", MONDAY, "--keep-dropped=0s")
     frail.run("backup", "--to", TUESDAY)
     assert "had not finished" in refusal(frail, *restore(TUESDAY, "shop.copy"))
     stop_nodes(frail)
@@ -147,7 +147,7 @@ def test_a_backup_that_began_first_keeps_a_dropped_table_that_is_being_restored(
         client.create_table("shop.other", {"id": "int64"}, tablets=2)
 
     with (
-        paused_at(frail, writes_its_index, "backup", "--to", MONDAY) as backup,
+        paused_at(frail, writes_its_index, "backup", "--to", MONDAY, "--keep-dropped=0s") as backup,
         held_at(frail, reads_rows, *restore(MONDAY)) as killed,
     ):
         killed.kill()

@@ -16,6 +16,7 @@ class Ticket:
     table: Table
     began: float
     generations: list[int]
+    origin: str | None = None
 
     def is_covered_by(self, receipt: Json | None) -> bool:
         return (
@@ -25,7 +26,9 @@ class Ticket:
         )
 
     def watch(self, tablet: int, wait_millis: int = WATCH_MILLIS) -> Json:
-        return self.table.request("watch", tablet=tablet, generations=self.generations, wait_millis=wait_millis)
+        return self.table.request(
+            "watch", tablet=tablet, generations=self.generations, origin=self.origin, wait_millis=wait_millis
+        )
 
 
 def seal(client: Client, table: Table, trigger: bool = True, give_up: float = 0.0) -> Ticket | None:
@@ -36,6 +39,7 @@ def seal(client: Client, table: Table, trigger: bool = True, give_up: float = 0.
         if outcome(reply) != "sealed" or random.random() < give_up:
             return None
         ticket.generations.append(reply["generation"])
+        ticket.origin = ticket.origin or reply.get("origin")
     return ticket
 
 
@@ -85,4 +89,4 @@ def forge(client: Client, ticket: Ticket) -> None:
     """Watches a generation that was never sealed."""
     tablet = random.randrange(ticket.table.tablets)
     generations = [mark + (10**6 if index == tablet else 0) for index, mark in enumerate(ticket.generations)]
-    client.call(Ticket(ticket.table, ticket.began, generations).watch(tablet), {"forged": True})
+    client.call(Ticket(ticket.table, ticket.began, generations, ticket.origin).watch(tablet), {"forged": True})

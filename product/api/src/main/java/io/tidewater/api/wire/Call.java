@@ -1,6 +1,5 @@
 package io.tidewater.api.wire;
 
-import io.tidewater.api.transaction.CommittedState;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -20,6 +19,7 @@ import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.TableRules;
+import io.tidewater.api.transaction.CommittedState;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
 import java.util.List;

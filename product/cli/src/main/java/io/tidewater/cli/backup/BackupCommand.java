@@ -12,6 +12,7 @@ import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.Sources;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.s3.S3Store;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +53,12 @@ public final class BackupCommand extends Action {
             description = "Do not read what earlier runs copied. Damage to that goes unnoticed.")
     private boolean trustsCopies;
 
+    @Option(
+            names = "--keep-dropped",
+            paramLabel = "TIME",
+            description = "How long the backup keeps a table after a run has found it dropped. Default: 7d.")
+    private Duration keepDropped = Duration.ofDays(7);
+
     /** @param asOfMillis when it began */
     record Report(
             String to,
@@ -73,7 +80,13 @@ public final class BackupCommand extends Action {
                 ObjectStore backup = job.reach(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);
                 Runs.Run run = job.await(
-                        shop, Backup.run(Sources.wholeCluster(cluster, shop), cluster, backup, trustsCopies, shop));
+                        shop,
+                        Backup.run(
+                                Sources.wholeCluster(cluster, shop),
+                                cluster,
+                                backup,
+                                new Backup.Policy(trustsCopies, keepDropped),
+                                shop));
                 var report = new Report(
                         backup.locationOf(""),
                         run.entry().beganAtMillis(),

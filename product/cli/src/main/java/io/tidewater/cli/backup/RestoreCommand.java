@@ -1,7 +1,10 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
+import io.tidewater.api.time.Futures;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.ClusterFlags;
 import io.tidewater.cli.command.Exit;
@@ -78,6 +81,12 @@ public final class RestoreCommand extends Action {
             description = "Its name there, which must be free. Default: the same.")
     private @Nullable TableName newName;
 
+    @Option(
+            names = "--dropped",
+            paramLabel = "N",
+            description = "Take the Nth last table of that name that was dropped, though another has the name now.")
+    private @Nullable Integer dropped;
+
     @Mixin
     private ClusterFlags cluster;
 
@@ -93,12 +102,15 @@ public final class RestoreCommand extends Action {
             long bytesWritten,
             List<Loss> losses,
             List<CursorAhead> cursorsAhead,
- List<TableName> tablesHalfRestored) {}
+            List<TableName> tablesHalfRestored) {}
 
     @Override
     public Exit run(Terminal terminal) {
         if (table == null && newName != null) {
             throw badUsage("--as needs --table");
+        }
+        if (dropped != null && (table == null || dropped < 1)) {
+            throw badUsage("--dropped needs --table, and counts from 1");
         }
         if (table != null && (yes || store.given())) {
             throw badUsage("--table goes into the running cluster at --url, and takes neither --store nor --yes");
@@ -113,10 +125,16 @@ public final class RestoreCommand extends Action {
                 var session = new Session(cluster, terminal)) {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
             Source source = Sources.any(origin.stripes(), origin::beside, shop);
-            TableRestore.Staged staged = new TableRestore(session, terminal, target).run(source, name, shop);
+            TableRestore.Staged staged = new TableRestore(session, terminal, target)
+                    .run(dropped == null ? source : droppedIn(source, name, dropped), name, shop);
             Long asOf = staged.source().asOfMillis();
             if (!staged.source().equals(source.provenance())) {
-                terminal.note("A later backup replaced the one that this began with, so the table is that one's.");
+                terminal.note(
+                        Objects.requireNonNull(asOf)
+                                        < Objects.requireNonNull(
+                                                source.provenance().asOfMillis())
+                                ? "The table had been dropped, so it is that of the last run which found it."
+                                : "A later backup replaced the one that this began with, so the table is that one's.");
             }
             var result = new TableReport(target, staged.rows(), asOf);
             if (staged.writer() == null) {
@@ -137,6 +155,14 @@ public final class RestoreCommand extends Action {
                             + Words.counted(staged.rows(), "row")
                             + (asOf == null ? "" : ", as of " + Units.instant(asOf)) + ".");
         }
+    }
+
+    private static Source droppedIn(Source source, TableName name, int nth) {
+        return Futures.await(source.dropped(name, nth))
+                .orElseThrow(() -> new TidewaterException(
+                        ErrorCode.NO_SUCH_TABLE,
+                        "the source has " + (nth == 1 ? "no" : "fewer than " + nth) + " dropped tables called \"" + name
+                                + "\""));
     }
 
     private S3Store openOrigin(Terminal terminal) {
@@ -162,7 +188,8 @@ public final class RestoreCommand extends Action {
                     shop.progress().objects(),
                     shop.progress().bytes(),
                     outcome.result().losses(),
-                    outcome.result().cursorsAhead(), outcome.halfRestored());
+                    outcome.result().cursorsAhead(),
+                    outcome.halfRestored());
             report(terminal, report, describe(report, to, job.written(shop)));
             return outcome.finished() ? Exit.DONE : Exit.FAILED;
         }
@@ -180,8 +207,10 @@ public final class RestoreCommand extends Action {
         if (report.losses.size() > LOSSES_SHOWN) {
             lines.add("  and " + Units.number(report.losses.size() - LOSSES_SHOWN) + " more, which --json lists");
         }
-        report.tablesHalfRestored.forEach(table -> lines.add(table
-                + " was only half restored in the source, so its writers cannot resume. Drop it, and run `tidewater restore --table` again."));
+        report.tablesHalfRestored.forEach(
+                table -> lines.add(
+                        table
+                                + " was only half restored in the source, so its writers cannot resume. Drop it, and run `tidewater restore --table` again."));
         lines.addAll(JobsAhead.describe(report.cursorsAhead));
         String contents = Words.counted(report.tables, "table") + " and " + Words.counted(report.rows, "row")
                 + (report.asOfMillis == null ? "" : ", as of " + Units.instant(report.asOfMillis));

@@ -88,7 +88,8 @@ final class TableRestore {
         }
         if (staged.writer != null) {
             boolean marked = staged.writer.table().rules().restoring() != null;
-            session.await(staged.writer.commit(RestoringTransaction.cursorOf(staged.source, marked, staged.rowsCounted)));
+            session.await(
+                    staged.writer.commit(RestoringTransaction.cursorOf(staged.source, marked, staged.rowsCounted)));
             if (marked) {
                 change(staged.writer.table(), new DefinitionChange.FinishRestore());
             }
@@ -244,8 +245,8 @@ final class TableRestore {
         tablet.streams().stream()
                 .map(stream -> new StreamState(stream.name(), 0, stream.nextOffset(), stream.cursor(), stream.epoch()))
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
-                .forEach(some -> session.await(session.call(
-                        new Call.AdoptWriters(target, table.id(), tablet.index(), some, List.of(), List.of(), null, null))));
+                .forEach(some -> session.await(session.call(new Call.AdoptWriters(
+                        target, table.id(), tablet.index(), some, List.of(), List.of(), null, null))));
         tablet.keys().stream()
                 .map(SavedKey::state)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
@@ -268,6 +269,7 @@ final class TableRestore {
                                 .filter(SavedTransaction::stopped)
                                 .map(SavedTransaction::name)
                                 .toList(),
-null, null))));
+                        null,
+                        null))));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.cli.rows;
 
-import java.util.function.BooleanSupplier;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /** Files whose rows go into one commit. They are read once, since a bad row found midway leaves nothing stored. */
 record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal terminal) {

@@ -182,8 +182,11 @@ public final class TransactionCommand implements Group {
             }
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
             // A number that is used can store nothing more, and only the node can tell whether this repeats it.
-            load.refuseFoldersOfLaterNames(known, now, () -> session.await(session.transactions().list(of.table)).stream()
-                    .anyMatch(each -> each.name().equals(of.name) && each.commits() >= next.number()));
+            load.refuseFoldersOfLaterNames(
+                    known,
+                    now,
+                    () -> session.await(session.transactions().list(of.table)).stream()
+                            .anyMatch(each -> each.name().equals(of.name) && each.commits() >= next.number()));
             TableDefinition definition = load.prepare(known);
             TransactionWriter out = session.transactions().resume(definition, of.name, next);
             long rows = load.send(out.table(), out::appendEncoded);

@@ -135,6 +135,13 @@ final class CheckpointCalls {
         long proof = context.log().nextUnsent();
         return lookup.expected(ref, tablet -> isCurrent(tablet, call) && wasSealed(tablet, generationsOf(tablet, call)))
                 .thenCompose(tablet -> {
+                    if (tablet.isHome() && call.origin() == null) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_TICKET,
+                                "the ticket lacks the origin that its seal gave, so nothing shows that it is of this history of "
+                                        + call.table()
+                                        + ". Send that too, or upgrade the client and take a new checkpoint");
+                    }
                     if (!isCurrent(tablet, call)) {
                         throw new TidewaterException(
                                 ErrorCode.BAD_TICKET,
@@ -222,7 +229,7 @@ final class CheckpointCalls {
     private boolean isCurrent(Tablet tablet, Call.Watch call) {
         String origin = call.origin();
         return tablet.numbering().includes(call.generations())
-                && (origin == null || !tablet.isHome() || context.manifest().descendsFrom(origin));
+                && (!tablet.isHome() || (origin != null && context.manifest().descendsFrom(origin)));
     }
 
     private static List<Long> generationsOf(Tablet tablet, Call.Watch call) {

@@ -2,20 +2,21 @@ package io.tidewater.repair.backup;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.backup.Copy;
+import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.format.record.SavedNamespace;
-import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.repair.copy.ClusterSource;
+import io.tidewater.repair.copy.Cursors;
 import io.tidewater.repair.copy.Reservation;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Source;
@@ -32,11 +33,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * One run that brings a backup up to date. It copies what is new, writes an index of its own, and only then makes that
@@ -49,6 +53,9 @@ public final class Backup implements Source.Sink {
 
     private static final int TABLES_IN_A_PART = 1000;
 
+    /** Each mends one step of a chain of jobs. Jobs that feed each other in a circle could go on for ever. */
+    private static final int MOST_CATCH_UPS = 10;
+
     /** How soon a run notices that another has taken over. It could not finish anyway. */
     private static final Duration RIVAL_INTERVAL = Duration.ofSeconds(5);
 
@@ -57,17 +64,30 @@ public final class Backup implements Source.Sink {
     private final Stock stock;
     private final Copier copier;
     private final long run;
+    private final Duration keepDropped;
     private final AtomicInteger parts = new AtomicInteger();
-    private final LongAdder tables = new LongAdder();
-    private final LongAdder rows = new LongAdder();
+    private final Map<TableName, Entry> entries = new ConcurrentHashMap<>();
+    private final List<RunResult.Superseded> superseded = new ArrayList<>();
+    private final Cursors cursors = new Cursors();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
-    private final Set<String> tableIds = ConcurrentHashMap.newKeySet();
 
-    private Backup(ObjectStore backup, Workshop shop, Stock stock, long run, boolean trustsCopies) {
+    /** A table in this run's index. */
+    private record Entry(String id, int tablets, long rows, int part) {}
+
+    /**
+     * How a run treats what earlier ones copied.
+     *
+     * @param trustsCopies whether to keep their copies without reading them
+     * @param keepDropped how long a table stays after a run has first missed it
+     */
+    public record Policy(boolean trustsCopies, Duration keepDropped) {}
+
+    private Backup(ObjectStore backup, Workshop shop, Stock stock, long run, Policy policy) {
         this.backup = backup;
         this.shop = shop;
         this.stock = stock;
-        this.copier = new Copier(backup, shop, stock, trustsCopies);
+        this.copier = new Copier(backup, shop, stock, policy.trustsCopies);
+        this.keepDropped = policy.keepDropped;
         this.run = run;
     }
 
@@ -75,10 +95,9 @@ public final class Backup implements Source.Sink {
      * The result holds every row that was acknowledged before this call.
      *
      * @param cluster the store that the source reads
-     * @param trustsCopies whether to keep earlier runs' copies without reading them
      */
     public static CompletableFuture<Runs.Run> run(
-            ClusterSource source, ObjectStore cluster, ObjectStore backup, boolean trustsCopies, Workshop shop) {
+            ClusterSource source, ObjectStore cluster, ObjectStore backup, Policy policy, Workshop shop) {
         var runs = new Runs(backup, RUNS);
         long now = shop.loop().wallMillis();
         var entry = new RunEntry(
@@ -90,8 +109,8 @@ public final class Backup implements Source.Sink {
         return reserve(backup, source.provenance())
                 .thenCompose(_ -> begin(runs, entry, backup))
                 .thenCompose(run -> Stock.take(backup, shop, runs, run).thenCompose(stock -> {
-                    CompletableFuture<Runs.Run> done = new Backup(backup, shop, stock, run.number(), trustsCopies)
-                            .fill(source, cluster, runs, run);
+                    CompletableFuture<Runs.Run> done =
+                            new Backup(backup, shop, stock, run.number(), policy).fill(source, cluster, runs, run);
                     watchForRival(runs, run, done, shop);
                     return done;
                 }));
@@ -144,36 +163,107 @@ public final class Backup implements Source.Sink {
                 .thenCompose(last -> {
                     last.ifPresent(
                             earlier -> source.requirePassed(earlier.result().logEnds()));
-                    return source.copyTo(this);
+                    return source.copyTo(this)
+                            .thenCompose(_ -> catchUpWithJobs(source, Set.of(), MOST_CATCH_UPS))
+                            .thenCompose(_ -> namespaces.isEmpty()
+                                    ? Futures.done()
+                                    : store(
+                                            parts.getAndIncrement(),
+                                            new IndexPart(
+                                                    List.of(),
+                                                    List.of(),
+                                                    SavedNamespace.newestOf(namespaces.stream()))))
+                            .thenApply(_ -> last);
                 })
-                .thenCompose(_ -> namespaces.isEmpty()
-                        ? Futures.done()
-                        : store(new IndexPart(List.of(), List.of(), SavedNamespace.newestOf(namespaces.stream()))))
                 .whenComplete((_, _) -> stock.close())
-                .thenCompose(_ -> swept)
-                .thenCompose(_ -> {
-                    var result = new RunResult(
-                            tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds(), List.of());
-                    return requireNoRestoreNeedsTheLast(source)
-                            .thenCompose(_ -> runs.finish(begun, begun.entry().source(), result));
-                })
+                .thenCompose(last -> swept.thenCompose(
+                                _ -> conclude(source, last, begun.entry().beganAtMillis()))
+                        // A later run that has finished has deleted the last index.
+                        .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
+                                .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure))))
+                .thenCompose(result -> runs.finish(begun, begun.entry().source(), result))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
     }
 
+    /** A job's output that was read after its input may hold results of later rows, so that input is read again. */
+    private CompletableFuture<Void> catchUpWithJobs(ClusterSource source, Set<CursorAhead> tried, int rounds) {
+        List<CursorAhead> ahead = cursors.ahead();
+        Set<TableName> inputs = ahead.stream()
+                .filter(cursor -> !tried.contains(cursor))
+                .flatMap(cursor -> Stream.ofNullable(cursor.input()))
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (inputs.isEmpty() || rounds == 0) {
+            return Futures.done();
+        }
+        var again = new TreeMap<TableName, Integer>();
+        for (TableName input : inputs) {
+            Entry earlier = Objects.requireNonNull(entries.remove(input));
+            superseded.add(new RunResult.Superseded(earlier.part, input));
+            again.put(input, earlier.tablets);
+        }
+        cursors.forget(inputs);
+        return source.copyAgain(again, this).thenCompose(_ -> catchUpWithJobs(source, Set.copyOf(ahead), rounds - 1));
+    }
+
+    private CompletableFuture<RunResult> conclude(ClusterSource source, Optional<Runs.Run> last, long beganAtMillis) {
+        int liveParts = parts.get();
+        Set<String> kept = ConcurrentHashMap.newKeySet();
+        entries.values().forEach(entry -> kept.add(entry.id));
+        Map<String, Integer> gone = stock.formerTablesBut(kept);
+        return shop.batches()
+                .each(
+                        List.copyOf(new TreeSet<>(gone.values())),
+                        part -> keepDropped(last.orElseThrow(), part, beganAtMillis, gone.keySet(), kept))
+                .thenCompose(dropped -> requireNoRestoreNeeds(
+                                stock.formerTablesBut(kept).keySet(), source)
+                        .thenApply(_ -> new RunResult(
+                                entries.size(),
+                                entries.values().stream().mapToLong(Entry::rows).sum(),
+                                liveParts,
+                                List.of(),
+                                source.logEnds(),
+                                List.of(),
+                                superseded,
+                                dropped.stream().flatMap(Optional::stream).toList())));
+    }
+
+    /** Takes the {@code gone} tables over from one part of the last index, unless their time is up, and adds them to {@code kept}. */
+    private CompletableFuture<Optional<RunResult.DroppedPart>> keepDropped(
+            Runs.Run last, int number, long nowMillis, Set<String> gone, Set<String> kept) {
+        RunResult.DroppedPart dates = last.result().droppedParts().stream()
+                .filter(earlier -> earlier.part() == number)
+                .findAny()
+                .orElseGet(() -> new RunResult.DroppedPart(number, last.entry().beganAtMillis(), nowMillis));
+        if (Math.max(0, nowMillis - dates.missedAtMillis()) >= keepDropped.toMillis()) {
+            return Futures.completed(Optional.empty());
+        }
+        return Index.read(backup, last, number, shop).thenCompose(all -> {
+            IndexPart part = Index.only(
+                    all,
+                    table -> gone.contains(table.definition().id())
+                            && !Index.imageOf(table).isHalfRestored());
+            if (part.tables().isEmpty()) {
+                return Futures.completed(Optional.empty());
+            }
+            part.tables().forEach(table -> kept.add(table.definition().id()));
+            var dropped =
+                    new RunResult.DroppedPart(parts.getAndIncrement(), dates.asOfMillis(), dates.missedAtMillis());
+            return store(dropped.part(), part).thenApply(_ -> Optional.of(dropped));
+        });
+    }
+
     /** A dropped table that is on its way back would go from the backup before its rows are in the cluster. */
-    private CompletableFuture<Void> requireNoRestoreNeedsTheLast(ClusterSource source) {
-        List<String> dropped = stock.formerTablesBut(tableIds);
+    private static CompletableFuture<Void> requireNoRestoreNeeds(Set<String> dropped, ClusterSource source) {
         if (dropped.isEmpty()) {
             return Futures.done();
         }
-        return source.unfinishedRestores()
-                .thenAccept(marks -> marks.forEach((table, mark) -> {
-                    if (dropped.stream().anyMatch(id -> RestoringTransaction.readsABackupOf(mark, id))) {
-                        throw refusal(table
-                                + " is being restored from the last backup, which may hold the only copy of its rows, and"
-                                + " stays as it was. Finish that restore, or drop the table");
-                    }
-                }));
+        return source.unfinishedRestoresOf(dropped).thenAccept(tables -> {
+            if (!tables.isEmpty()) {
+                throw refusal(tables.first()
+                        + " is being restored from the last backup, which may hold the only copy of its rows, and"
+                        + " stays as it was. Finish that restore, or drop the table");
+            }
+        });
     }
 
     /** A later entry may mean that the number which this run took was only free again. The later run then clears up. */
@@ -206,7 +296,6 @@ public final class Backup implements Source.Sink {
             if (!table.flaws().isEmpty()) {
                 throw damage("in " + table.name() + ", " + table.flaws().getFirst());
             }
-            tableIds.add(table.definition().id());
             table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
         }
         return shop.tables()
@@ -234,8 +323,6 @@ public final class Backup implements Source.Sink {
         return Futures.allOf(base, merged, packed, staged)
                 .thenApply(_ -> {
                     shop.countTable();
-                    tables.increment();
-                    rows.add(base.join().rows() + table.rowsOutsideBase());
                     var files = new ArrayList<>(merged.join());
                     staged.join().forEach(files::addAll);
                     return Optional.of(Index.entryOf(table, base.join(), files));
@@ -251,20 +338,32 @@ public final class Backup implements Source.Sink {
 
     private CompletableFuture<Void> index(
             List<IndexPart.IndexedTable> some, Map<String, CompletableFuture<Copy>> packs) {
-        return store(new IndexPart(
-                some,
-                some.stream()
-                        .flatMap(table -> Index.imageOf(table).ranges().stream())
-                        .map(Generation.PackRange::key)
-                        .distinct()
-                        .map(key -> Objects.requireNonNull(packs.get(key)).join())
-                        .toList(),
-                List.of()));
+        int part = parts.getAndIncrement();
+        for (IndexPart.IndexedTable table : some) {
+            TableImage image = Index.imageOf(table);
+            cursors.addAsRestored(image);
+            entries.put(
+                    image.name(),
+                    new Entry(
+                            table.definition().id(),
+                            image.tablets().size(),
+                            table.baseRows() + image.rowsOutsideBase(),
+                            part));
+        }
+        return store(
+                part,
+                new IndexPart(
+                        some,
+                        Index.packsOf(some).stream()
+                                .map(key ->
+                                        Objects.requireNonNull(packs.get(key)).join())
+                                .toList(),
+                        List.of()));
     }
 
-    private CompletableFuture<Void> store(IndexPart part) {
+    private CompletableFuture<Void> store(int number, IndexPart part) {
         stock.keep(part);
-        String key = IndexPart.keyOf(run, parts.getAndIncrement());
+        String key = IndexPart.keyOf(run, number);
         return Futures.supplyAsync(() -> Envelope.BACKUP.write(part, Levels.NEWEST), shop.background())
                 .thenCompose(bytes -> shop.upload(backup, key, bytes));
     }

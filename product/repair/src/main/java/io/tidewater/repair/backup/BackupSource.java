@@ -84,8 +84,43 @@ public final class BackupSource implements Source {
                 .thenRun(() -> {});
     }
 
+    @Override
+    public CompletableFuture<Optional<Source>> dropped(TableName name, int nth) {
+        return shop.batches()
+                .each(
+                        run.result().droppedParts(),
+                        dates -> Index.read(backup, run, dates.part(), shop)
+                                .thenApply(part -> new Dropped(
+                                        provenance().asOf(dates.asOfMillis()),
+                                        new Part(Index.only(
+                                                part,
+                                                table -> table.definition()
+                                                        .name()
+                                                        .equals(name))))))
+                .thenApply(all -> all.stream()
+                        .filter(each -> !each.table.tables().isEmpty())
+                        .skip(nth - 1L)
+                        .findFirst()
+                        .map(Source.class::cast))
+                .exceptionallyCompose(failure -> successor()
+                        .thenCompose(later -> later.map(source -> source.dropped(name, nth))
+                                .orElseGet(() -> Futures.failed(failure))));
+    }
+
+    private record Dropped(Provenance provenance, Batch table) implements Source {
+        @Override
+        public CompletableFuture<Void> copyTo(Sink sink) {
+            return sink.copy(table);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> isAsItWasFor(Runs.Run restore) {
+            return Futures.completed(false);
+        }
+    }
+
     private CompletableFuture<Void> copyPart(int number, Sink sink) {
-        return Index.read(backup, run.number(), number, shop)
+        return Index.read(backup, run, number, shop)
                 .handle((part, failure) -> {
                     if (failure == null) {
                         sink.keep(part.namespaces());

@@ -1,5 +1,6 @@
 package io.tidewater.repair.backup;
 
+import io.tidewater.api.table.Generation;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
@@ -7,6 +8,7 @@ import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedDefinition;
 import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.snapshot.SavedGeneration;
+import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.copy.Unreadable;
@@ -14,19 +16,50 @@ import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Between tables and their entries in a backup's index. */
 final class Index {
     private Index() {}
 
-    static CompletableFuture<IndexPart> read(ObjectStore backup, long run, int part, Workshop shop) {
-        String key = IndexPart.keyOf(run, part);
+    /** Without the entries that are superseded. */
+    static CompletableFuture<IndexPart> read(ObjectStore backup, Runs.Run run, int part, Workshop shop) {
+        String key = IndexPart.keyOf(run.number(), part);
         return Unreadable.ifDamaged(
-                key,
-                backup.get(key)
-                        .thenApplyAsync(bytes -> Envelope.BACKUP.read(key, bytes, IndexPart.class), shop.background()));
+                        key,
+                        backup.get(key)
+                                .thenApplyAsync(
+                                        bytes -> Envelope.BACKUP.read(key, bytes, IndexPart.class), shop.background()))
+                .thenApply(all -> only(
+                        all,
+                        table -> !run.result()
+                                .supersedes(part, table.definition().name())));
+    }
+
+    static IndexPart only(IndexPart part, Predicate<IndexPart.IndexedTable> wanted) {
+        List<IndexPart.IndexedTable> kept =
+                part.tables().stream().filter(wanted).toList();
+        if (kept.size() == part.tables().size()) {
+            return part;
+        }
+        Set<String> packs = Set.copyOf(packsOf(kept));
+        return new IndexPart(
+                kept,
+                part.packs().stream()
+                        .filter(pack -> packs.contains(pack.original()))
+                        .toList(),
+                part.namespaces());
+    }
+
+    static List<String> packsOf(List<IndexPart.IndexedTable> tables) {
+        return tables.stream()
+                .flatMap(table -> imageOf(table).ranges().stream())
+                .map(Generation.PackRange::key)
+                .distinct()
+                .toList();
     }
 
     static IndexPart.IndexedTable entryOf(TableImage image, Stock.Base base, List<Copy> mergedFiles) {

@@ -48,7 +48,7 @@ final class Stock {
     /** The last backup's base tables, by the key of their metadata. */
     private final Map<String, Base> bases = new HashMap<>();
 
-    private final Set<String> formerTableIds = new HashSet<>();
+    private final Map<String, Integer> formerTables = new HashMap<>();
     private final Set<Copy> listed = new LinkedHashSet<>();
 
     /** What the last backup needs, until that is sorted out, and then what this run's does. */
@@ -87,22 +87,23 @@ final class Stock {
         if (last.isEmpty()) {
             return Futures.done();
         }
-        long number = last.get().number();
-        if (number > run) {
+        Runs.Run finished = last.get();
+        if (finished.number() > run) {
             throw runs.superseded();
         }
+        int parts = finished.result().parts() + finished.result().droppedParts().size();
         return shop.batches()
                 .each(
-                        IntStream.range(0, last.get().result().parts()).boxed().toList(),
-                        part -> Index.read(backup, number, part, shop)
-                                .thenAccept(this::noteIndexed)
+                        IntStream.range(0, parts).boxed().toList(),
+                        number -> Index.read(backup, finished, number, shop)
+                                .thenAccept(part -> noteIndexed(number, part))
                                 .exceptionally(this::noteDamaged));
     }
 
-    private synchronized void noteIndexed(IndexPart part) {
+    private synchronized void noteIndexed(int number, IndexPart part) {
         part.copies().filter(listed::contains).forEach(copy -> usable.put(copy.original(), copy));
         for (IndexPart.IndexedTable table : part.tables()) {
-            formerTableIds.add(table.definition().id());
+            formerTables.put(table.definition().id(), number);
             if (listed.containsAll(table.baseObjects())) {
                 bases.put(table.base().metadataKey(), new Base(table.baseRows(), table.baseObjects()));
             }
@@ -145,9 +146,11 @@ final class Stock {
         return found;
     }
 
-    /** The ids of the last backup's tables, other than these. */
-    synchronized List<String> formerTablesBut(Set<String> kept) {
-        return formerTableIds.stream().filter(id -> !kept.contains(id)).toList();
+    /** The ids of the last backup's tables, other than these, each with its part of that index. */
+    synchronized Map<String, Integer> formerTablesBut(Set<String> kept) {
+        var others = new HashMap<>(formerTables);
+        kept.forEach(others::remove);
+        return others;
     }
 
     synchronized Optional<Base> findBase(String metadataKey) {

@@ -10,7 +10,9 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
@@ -20,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -47,7 +51,7 @@ public final class ClusterSource implements Source {
     private final Provenance provenance;
     private final Map<String, Integer> packSizes = new ConcurrentHashMap<>();
     private final Map<TableName, Spread> spread = new ConcurrentSkipListMap<>();
-    private final Set<TableName> single = ConcurrentHashMap.newKeySet();
+    private final Map<TableName, Long> single = new ConcurrentHashMap<>();
     private final Set<Map.Entry<TableName, String>> missed = ConcurrentHashMap.newKeySet();
 
     public ClusterSource(ObjectStore store, Workshop shop, ShardReader reader, Provenance provenance) {
@@ -88,18 +92,23 @@ public final class ClusterSource implements Source {
                 .thenApply(_ -> firstStates().equals(restore.result().logEnds()));
     }
 
-    /** Reads every log afresh, and gives the mark of each table whose restore has not finished. */
-    public CompletableFuture<Map<TableName, String>> unfinishedRestores() {
-        var marks = new ConcurrentHashMap<TableName, String>();
+    /** Reads every log afresh, and gives the tables that may be waiting for rows from a backup of one with these ids. */
+    public CompletableFuture<SortedSet<TableName>> unfinishedRestoresOf(Set<String> ids) {
+        var found = new ConcurrentSkipListSet<TableName>();
         return readEachLog(manifest -> {
                     for (Tablet tablet : manifest.tablets()) {
-                        String mark = tablet.definition().rules().restoring();
-                        if (mark != null && tablet.isHome() && !tablet.isDropped()) {
-                            marks.put(tablet.definition().name(), mark);
+                        TableDefinition table = tablet.definition();
+                        List<SavedTransaction> runs = tablet.transactions().entries();
+                        if (tablet.isHome()
+                                && !tablet.isDropped()
+                                && RestoringTransaction.isUnfinished(table, runs)
+                                && ids.stream()
+                                        .anyMatch(id -> RestoringTransaction.mayReadABackupOf(table, runs, id))) {
+                            found.add(table.name());
                         }
                     }
                 })
-                .thenApply(_ -> marks);
+                .thenApply(_ -> found);
     }
 
     private CompletableFuture<Void> readEachLog(Consumer<Manifest> look) {
@@ -114,8 +123,24 @@ public final class ClusterSource implements Source {
     /** A few shards at a time, so that memory holds only their logged rows. Tables of several tablets follow. */
     @Override
     public CompletableFuture<Void> copyTo(Sink sink) {
-        return eachShard(reader.roots(), shard -> copyShard(shard, sink))
-                .thenCompose(_ -> shop.batches().each(cohorts(), tables -> copyCohort(tables, sink)))
+        return eachShard(reader.roots(), shard -> copyShard(shard, sink)).thenCompose(_ -> {
+            // Such a name has passed to or from a table of one tablet since the copying began.
+            spread.keySet().removeAll(single.keySet());
+            return copyInCohorts(spread, sink);
+        });
+    }
+
+    /** After {@link #copyTo}, gives the sink a later state of these tables, which have so many tablets. */
+    public CompletableFuture<Void> copyAgain(Map<TableName, Integer> tables, Sink sink) {
+        var sizes = new TreeMap<TableName, Spread>();
+        tables.forEach((table, tablets) ->
+                sizes.put(table, spread.getOrDefault(table, new Spread(tablets, single.getOrDefault(table, 0L)))));
+        return copyInCohorts(sizes, sink);
+    }
+
+    private CompletableFuture<Void> copyInCohorts(Map<TableName, Spread> tables, Sink sink) {
+        return shop.batches()
+                .each(cohorts(tables), cohort -> copyCohort(cohort, sink))
                 .thenRun(() -> {});
     }
 
@@ -157,7 +182,7 @@ public final class ClusterSource implements Source {
                             new Spread(table.tablets(), tablet.generations().loggedBytes()),
                             Spread::plus);
                 } else if (!tablet.isDropped()) {
-                    single.add(table.name());
+                    single.put(table.name(), tablet.generations().loggedBytes());
                     images.add(new TableImage(table, tablet.home().base(), List.of(TabletImage.of(tablet))));
                 }
             }
@@ -169,14 +194,10 @@ public final class ClusterSource implements Source {
         manifest.holdings().packs().forEach(pack -> sizes.put(pack.key(), pack.sizeBytes()));
     }
 
-    private List<Map<TableName, Integer>> cohorts() {
+    private List<Map<TableName, Integer>> cohorts(Map<TableName, Spread> tables) {
         var cohorts = new ArrayList<Map<TableName, Integer>>();
         long bytes = 0;
-        for (var table : spread.entrySet()) {
-            // The name has passed to or from a table of one tablet since the copying began.
-            if (single.contains(table.getKey())) {
-                continue;
-            }
+        for (var table : tables.entrySet()) {
             bytes += table.getValue().loggedBytes;
             if (cohorts.isEmpty()
                     || bytes > shop.cohortBytes()

@@ -1,6 +1,5 @@
 package io.tidewater.repair.copy;
 
-import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
@@ -13,6 +12,7 @@ import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.TornRestore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -281,7 +281,8 @@ final class Cohort {
         // A restore that is only under way is no damage, and must not fail a backup.
         images.add(
                 remnants.stream().anyMatch(TornRestore.Remnant::harmed)
-                        ? image.despite(new TornRestore(first.definition, image.hasBase(), first.image.transactions(), remnants))
+                        ? image.despite(new TornRestore(
+                                first.definition, image.hasBase(), first.image.transactions(), remnants))
                         : image);
         return true;
     }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** After a restore or a loss, a job's output can be ahead of its input. This finds such cursors. Thread-safe. */
@@ -25,6 +26,17 @@ public final class Cursors {
     public synchronized void add(TableImage table) {
         add(table.name(), table.base());
         table.tablets().forEach(tablet -> add(table.name(), tablet));
+    }
+
+    /** A table whose timeline a restore has yet to end. */
+    public void addAsRestored(TableImage table) {
+        Timeline ended = table.base().timeline().restoredFrom(table.definition());
+        add(new TableImage(table.definition(), table.base().on(ended), table.tablets()));
+    }
+
+    public synchronized void forget(Set<TableName> tables) {
+        cursors.removeIf(saved -> tables.contains(saved.table));
+        timelines.values().removeIf(kept -> tables.contains(kept.table));
     }
 
     /** A tablet of a shard that has been mended. */

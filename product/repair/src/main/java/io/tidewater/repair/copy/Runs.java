@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
@@ -89,12 +90,13 @@ public final class Runs {
     /** Fails if another run has begun since. */
     public CompletableFuture<Run> finish(Run run, Provenance source, RunResult result) {
         var entry = new RunEntry(run.entry.id(), run.entry.beganAtMillis(), run.entry.from(), source, result);
-        return store.create(keyOf(run.number + 1), Envelope.BACKUP.write(entry)).thenApply(rival -> {
-            if (rival.isPresent()) {
-                throw superseded();
-            }
-            return new Run(run.number, entry);
-        });
+        return store.create(keyOf(run.number + 1), Envelope.BACKUP.write(entry, Levels.NEWEST))
+                .thenApply(rival -> {
+                    if (rival.isPresent()) {
+                        throw superseded();
+                    }
+                    return new Run(run.number, entry);
+                });
     }
 
     public CompletableFuture<Boolean> hasEntryAfter(long number) {

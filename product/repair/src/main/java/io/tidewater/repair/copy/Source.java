@@ -27,6 +27,11 @@ public interface Source {
         return Futures.completed(Optional.empty());
     }
 
+    /** Just the table of this name that was dropped {@code nth} last, from 1, if the source still has it. */
+    default CompletableFuture<Optional<Source>> dropped(TableName name, int nth) {
+        return Futures.completed(Optional.empty());
+    }
+
     /** The state in which the copying first found each shard, if the source has shards. Every table is copied as it was then, or later. */
     default List<LogEnd> firstStates() {
         return List.of();

@@ -1,7 +1,5 @@
 package io.tidewater.repair.copy;
 
-import io.tidewater.core.shard.state.RestoringTransaction;
-import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
@@ -9,6 +7,8 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.TornRestore;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -68,14 +68,18 @@ public record TableImage(TableDefinition definition, BaseTable base, List<Tablet
                 definition,
                 hasBase(),
                 tablets.getFirst().transactions(),
-                tablets.stream().map(tablet -> tablet.asRemnant(definition, false)).toList()));
+                tablets.stream()
+                        .map(tablet -> tablet.asRemnant(definition, false))
+                        .toList()));
     }
 
     TableImage despite(TornRestore restore) {
-        return stoppedIfItLacksRows(restore).withTablets(tablet -> restore.mayLackOffsets(tablet.index())
-                ? tablet.withStreams(all -> all.stopAll(tablet.index(), tablets.size()))
-                        .withFlaw("tablet " + tablet.index() + " may have lost the offsets that the table's restore gave it")
-                : tablet);
+        return stoppedIfItLacksRows(restore)
+                .withTablets(tablet -> restore.mayLackOffsets(tablet.index())
+                        ? tablet.withStreams(all -> all.stopAll(tablet.index(), tablets.size()))
+                                .withFlaw("tablet " + tablet.index()
+                                        + " may have lost the offsets that the table's restore gave it")
+                        : tablet);
     }
 
     private TableImage stoppedIfItLacksRows(TornRestore restore) {

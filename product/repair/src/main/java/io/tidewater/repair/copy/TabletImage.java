@@ -1,10 +1,8 @@
 package io.tidewater.repair.copy;
 
-import org.jspecify.annotations.Nullable;
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.text.Words;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.StagedBatch;
@@ -14,6 +12,7 @@ import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Streams;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.TornRestore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One tablet at one instant: its streams, and the rows that its table's base does not hold.
@@ -79,7 +79,11 @@ public record TabletImage(
 
     TornRestore.Remnant asRemnant(@Nullable TableDefinition own, boolean logIsShort) {
         return new TornRestore.Remnant(
-                own, logIsShort || !flaws.isEmpty(), streams, !keys.isEmpty(), sealedThrough > 0 || !generations.isEmpty());
+                own,
+                logIsShort || !flaws.isEmpty(),
+                streams,
+                !keys.isEmpty(),
+                sealedThrough > 0 || !generations.isEmpty());
     }
 
     private static long rowsLeftOutOf(Generation generation) {

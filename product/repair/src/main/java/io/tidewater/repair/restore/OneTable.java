@@ -24,6 +24,7 @@ import io.tidewater.repair.copy.Workshop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,13 +50,16 @@ public final class OneTable {
 
     /**
      * Gives the table to {@code reader}, on a thread that may block, and again if a running cluster or a later backup replaces one of its
-     * objects before that is read. It fails if the source lacks the table, or any part of it.
+     * objects before that is read. Without a table of that name it takes the last that was dropped. It fails if the source lacks any part of it.
      */
     public static <T> CompletableFuture<T> read(
             Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
         var search = new Search<>(source.provenance(), name, shop, reader);
         return source.copyTo(search)
-                .thenApply(_ -> search.outcome())
+                .thenCompose(_ ->
+                        search.foundNothing() ? source.dropped(name, 1) : Futures.completed(Optional.<Source>empty()))
+                .thenCompose(dropped -> dropped.map(former -> read(former, name, shop, reader))
+                        .orElseGet(() -> Futures.completed(search.outcome())))
                 .exceptionallyCompose(failure ->
                         TidewaterException.from(failure).code() != ErrorCode.CORRUPT
                                 ? Futures.failed(failure)
@@ -135,6 +139,7 @@ public final class OneTable {
         private final Function<OneTable, T> reader;
         private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
         private volatile @Nullable T result;
+        private volatile boolean isHalfRestored;
 
         Search(Provenance source, TableName name, Workshop shop, Function<OneTable, T> reader) {
             this.source = source;
@@ -156,9 +161,9 @@ public final class OneTable {
             if (!table.flaws().isEmpty()) {
                 throw notWhole(table.flaws().getFirst());
             }
-            if (table.definition().rules().restoring() != null) {
-                throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST, "the source's " + name + " is itself a restore that had not finished");
+            if (table.isHalfRestored()) {
+                isHalfRestored = true;
+                return;
             }
             try {
                 result = reader.apply(new OneTable(source, table, batch, shop));
@@ -180,6 +185,10 @@ public final class OneTable {
             losses.add(loss);
         }
 
+        boolean foundNothing() {
+            return result == null && losses.isEmpty();
+        }
+
         T outcome() {
             T found = result;
             for (Loss loss : losses) {
@@ -187,6 +196,10 @@ public final class OneTable {
                         || (found == null && loss.tables().isEmpty())) {
                     throw notWhole(loss.what());
                 }
+            }
+            if (found == null && isHalfRestored) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST, "the source's " + name + " is itself a restore that had not finished");
             }
             if (found == null) {
                 throw new TidewaterException(ErrorCode.NO_SUCH_TABLE, "the source has no table \"" + name + "\"");

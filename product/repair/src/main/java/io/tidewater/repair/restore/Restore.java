@@ -1,6 +1,5 @@
 package io.tidewater.repair.restore;
 
-import java.util.concurrent.ConcurrentSkipListSet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Retention;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -148,7 +148,8 @@ public final class Restore implements Source.Sink {
         return runs.read(1).thenApply(first -> first.orElseThrow().entry());
     }
 
-    private static CompletableFuture<Outcome> open(RunEntry first, Runs.Run finished, Destination to, List<TableName> halfRestored) {
+    private static CompletableFuture<Outcome> open(
+            RunEntry first, Runs.Run finished, Destination to, List<TableName> halfRestored) {
         return to.open(first.id(), first.source().shards())
                 .thenApply(_ -> new Outcome(true, finished.entry().source(), finished.result(), halfRestored));
     }
@@ -162,10 +163,10 @@ public final class Restore implements Source.Sink {
                             Provenance provenance = copied.getKey().provenance();
                             Restore restore = copied.getValue();
                             RunResult result = restore.result(copied.getKey());
-List<TableName> halfRestored = List.copyOf(restore.halfRestored);
+                            List<TableName> halfRestored = List.copyOf(restore.halfRestored);
                             if (!result.losses().isEmpty() && !acceptsLosses) {
                                 return Futures.completed(new Outcome(false, provenance, result, halfRestored));
-}
+                            }
                             return restore.storeStates(run.number())
                                     .thenCompose(_ -> runs.finish(run, provenance, result))
                                     .thenCompose(finished -> open(first, finished, to, halfRestored));
@@ -214,7 +215,9 @@ List<TableName> halfRestored = List.copyOf(restore.halfRestored);
                 0,
                 losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
                 source.firstStates(),
-                cursors.ahead());
+                cursors.ahead(),
+                null,
+                null);
     }
 
     @Override
@@ -247,7 +250,8 @@ List<TableName> halfRestored = List.copyOf(restore.halfRestored);
     }
 
     private void add(TableMove.Moved copied) {
-        var moved = new TableMove.Moved(copied.image().withoutTrustInMissingRows(), copied.rows(), copied.keys(), copied.packs());
+        var moved = new TableMove.Moved(
+                copied.image().withoutTrustInMissingRows(), copied.rows(), copied.keys(), copied.packs());
         if (copied.image().isHalfRestored()) {
             halfRestored.add(moved.image().name());
         }

@@ -82,7 +82,14 @@ class TornRestoreTest {
     private List<Long> atTheEnd = List.of();
 
     @ParameterizedTest
-    @CsvSource({"4, ACCEPT_LOSS", "4, KILLED_ACCEPT_LOSS", "4, RESTORE", "3, ACCEPT_LOSS", "3, KILLED_ACCEPT_LOSS", "3, RESTORE"})
+    @CsvSource({
+        "4, ACCEPT_LOSS",
+        "4, KILLED_ACCEPT_LOSS",
+        "4, RESTORE",
+        "3, ACCEPT_LOSS",
+        "3, KILLED_ACCEPT_LOSS",
+        "3, RESTORE"
+    })
     void noStreamStaysOpenAtAnOffsetThatDisagreesWithTheRows(int level, Remedy remedy) {
         restoreAndAppend(level);
         var wrong = new ArrayList<String>();
@@ -92,7 +99,8 @@ class TornRestoreTest {
                 List<Long> kept = List.of(first, second);
                 List<Tablet> tablets = tabletsIn(mend(cutTo(kept, positions()), remedy));
                 tablets.stream()
-                        .filter(tablet -> isOpen(tablet) && offsetOf(tablet) != rowsOfItsStream(tablet, tablets.getFirst()))
+                        .filter(tablet ->
+                                isOpen(tablet) && offsetOf(tablet) != rowsOfItsStream(tablet, tablets.getFirst()))
                         .forEach(tablet -> wrong.add("tablet " + tablet.index() + " at " + kept));
             }
         }
@@ -141,7 +149,19 @@ class TornRestoreTest {
         log(0, new LogRecord.Append(ref(0), run, 7, 0, 1, 0, cursor, TABLETS, rows(TABLETS), null, true, null));
         if (marked) {
             TableDefinition open = new DefinitionChange.FinishRestore().applyTo(table, 0);
-            log(0, new LogRecord.Published(ref(0), "metadata", SavedBase.of(BASE), List.of(), open.schema(), List.of(), List.of(), null, SavedRules.of(open.rules()), null));
+            log(
+                    0,
+                    new LogRecord.Published(
+                            ref(0),
+                            "metadata",
+                            SavedBase.of(BASE),
+                            List.of(),
+                            open.schema(),
+                            List.of(),
+                            List.of(),
+                            null,
+                            SavedRules.of(open.rules()),
+                            null));
             install(open);
         }
         atTheEnd = positions();
@@ -202,11 +222,17 @@ class TornRestoreTest {
         ObjectStore store = storeOn(to);
         ForkJoinPool pool = ForkJoinPool.commonPool();
         var shop = new Workshop(loop, pool, IcebergLake.forOneReading(store), new IcebergCopier(pool), 1 << 30);
-        return await(Restore.run(Sources.any(List.of(from), _ -> from, shop), from.locationOf(""), new Destination(store, List.of(store)), true, shop));
+        return await(Restore.run(
+                Sources.any(List.of(from), _ -> from, shop),
+                from.locationOf(""),
+                new Destination(store, List.of(store)),
+                true,
+                shop));
     }
 
     private static void acceptLoss(ObjectStore store) {
-        var repair = new Repair(store, IcebergLake.forOneReading(store), _ -> CompletableFuture.completedFuture(List.of()), NOW);
+        var repair = new Repair(
+                store, IcebergLake.forOneReading(store), _ -> CompletableFuture.completedFuture(List.of()), NOW);
         repair.accept(repair.plan());
     }
 
@@ -240,7 +266,10 @@ class TornRestoreTest {
     }
 
     private static long offsetOf(Tablet tablet) {
-        return tablet.streams().stateOf(streamOf(tablet.index())).map(stream -> stream.nextOffset()).orElse(0L);
+        return tablet.streams()
+                .stateOf(streamOf(tablet.index()))
+                .map(stream -> stream.nextOffset())
+                .orElse(0L);
     }
 
     private static long rowsOfItsStream(Tablet tablet, Tablet home) {
@@ -248,7 +277,9 @@ class TornRestoreTest {
     }
 
     private static long rowsIn(Tablet tablet) {
-        return tablet.generations().unmerged().stream().mapToLong(Generation::rows).sum();
+        return tablet.generations().unmerged().stream()
+                .mapToLong(Generation::rows)
+                .sum();
     }
 
     private static byte[] rows(int count) {

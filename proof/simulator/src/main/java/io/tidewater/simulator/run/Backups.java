@@ -35,6 +35,7 @@ import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -186,7 +187,7 @@ public final class Backups {
                                 clusterSource(store, shop),
                                 store,
                                 new RetryingStore(vault.seenFrom(host), host),
-                                false,
+                                new Backup.Policy(false, Duration.ZERO),
                                 shop))
                 .thenApply(run -> {
                     newestFinishedMillis =

@@ -344,7 +344,10 @@ public sealed interface LogRecord {
 
     /** Takes over the streams, transactions and keys of the table that this one is being restored from, all or none. */
     record Adopted(
-            TabletRef tablet, List<AdoptedStream> streams, List<AdoptedTransaction> transactions, List<SavedKey> keys,
+            TabletRef tablet,
+            List<AdoptedStream> streams,
+            List<AdoptedTransaction> transactions,
+            List<SavedKey> keys,
             @Since(4) @Nullable List<AdoptedBatch> committed)
             implements OfTablet {
         public Adopted {

@@ -416,7 +416,9 @@ public final class Manifest implements LogState {
         writers.transactions().forEach(tablet.transactions()::adopt);
         writers.keys().forEach(tablet.keys()::addIfNew);
         if (writers.committed() != null) {
-            writers.committed().forEach(batch -> tablet.staged().remember(new SavedTablet.CommittedBatch(batch.place(), batch.hash(), writtenAtMillis)));
+            writers.committed()
+                    .forEach(batch -> tablet.staged()
+                            .remember(new SavedTablet.CommittedBatch(batch.place(), batch.hash(), writtenAtMillis)));
         }
         return Outcome.DONE;
     }

@@ -1,7 +1,5 @@
 package io.tidewater.core.shard.state;
 
-import java.util.stream.IntStream;
-import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Retention;
@@ -12,6 +10,7 @@ import io.tidewater.core.format.Segment;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedNamespace;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -326,7 +326,8 @@ public final class Reconciler {
                 ? new TornRestore.Remnant(null, true, List.of(), false, false)
                 : new TornRestore.Remnant(
                         tablet.definition(),
-                        woundBack.contains(holder.shard()) || tablet.definition().schemaId() != table.schemaId(),
+                        woundBack.contains(holder.shard())
+                                || tablet.definition().schemaId() != table.schemaId(),
                         tablet.streams().entries(),
                         tablet.keys().size() > 0,
                         tablet.generations().sealedThrough() > 0

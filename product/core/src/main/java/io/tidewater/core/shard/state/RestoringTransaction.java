@@ -1,11 +1,11 @@
 package io.tidewater.core.shard.state;
 
-import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import java.time.Instant;
 import java.util.List;
@@ -55,9 +55,17 @@ public final class RestoringTransaction {
         return table.id() + " of " + describe(source);
     }
 
-    /** Whether the mark is that of a restore of this table from some backup. */
-    public static boolean readsABackupOf(String mark, String tableId) {
-        return mark.startsWith(tableId + " of " + BACKUP);
+    /** Whether this table may be waiting for rows from some backup of the one with that id. Only a mark names the source. */
+    public static boolean mayReadABackupOf(TableDefinition table, List<SavedTransaction> transactions, String tableId) {
+        String mark = table.rules().restoring();
+        return mark != null
+                ? mark.startsWith(tableId + " of " + BACKUP)
+                : transactions.stream()
+                        .anyMatch(run -> isUnderWay(run) && run.name().equals(PREFIX + tableId));
+    }
+
+    private static boolean isUnderWay(SavedTransaction run) {
+        return run.commits() == 0 && !run.stopped() && isNamed(run.name());
     }
 
     /** If so, a tablet that no longer has the mark has outlasted the restore. */
@@ -74,7 +82,10 @@ public final class RestoringTransaction {
     public static boolean isFrom(TransactionState run, Provenance source) {
         return source.asOfMillis() != null
                 && run.cursor() != null
-                && COUNT.matcher(run.cursor()).replaceFirst("").replace(MARKED, "").equals(describe(source));
+                && COUNT.matcher(run.cursor())
+                        .replaceFirst("")
+                        .replace(MARKED, "")
+                        .equals(describe(source));
     }
 
     public static boolean isUnfinished(TableDefinition table, List<SavedTransaction> transactions) {
@@ -85,7 +96,7 @@ public final class RestoringTransaction {
     static boolean awaitsRows(TableDefinition table, List<SavedTransaction> transactions) {
         String mark = table.rules().restoring();
         return mark == null
-                ? transactions.stream().anyMatch(run -> run.commits() == 0 && !run.stopped() && isNamed(run.name()))
+                ? transactions.stream().anyMatch(RestoringTransaction::isUnderWay)
                 : transactions.stream()
                         .noneMatch(run -> run.commits() > 0 && (PREFIX + mark).startsWith(run.name() + " of "));
     }

@@ -43,8 +43,7 @@ public record TornRestore(
         List<SavedTransaction> runs = runs();
         return RestoringTransaction.awaitsRows(table, transactions)
                 || (tablets.stream().anyMatch(Remnant::harmed)
-                        && (runs.stream().anyMatch(run -> run.commits() == 0)
-                                || (!hasBase && hasNoSoundCommit(runs))));
+                        && (runs.stream().anyMatch(run -> run.commits() == 0) || (!hasBase && hasNoSoundCommit(runs))));
     }
 
     /** Below level 4, a home that has lost the opening of the restore's transaction has no sign of its own. */

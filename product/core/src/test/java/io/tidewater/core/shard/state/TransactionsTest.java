@@ -261,7 +261,8 @@ class TransactionsTest {
                 HOME,
                 List.of(new LogRecord.AdoptedStream(name, offset, null, 0)),
                 List.of(new LogRecord.AdoptedTransaction(name, commits, 0, null, false)),
-                List.of(), null);
+                List.of(),
+                null);
     }
 
     private static StagedBatch batch(int index, String listKey) {

@@ -1,0 +1,71 @@
+"""A backup outlasts a mistaken drop, and holds the input of every job whose output it holds."""
+
+import json
+
+from frail import FrailCluster, StoreRequest
+from harness import PATIENCE_S
+from releases import FORMAT_3, release
+from repairs import TABLE, Writer, create, notes
+from test_backup import NEW, VAULT, connect, keys, refusal, serve
+from test_stopped_table_restores import MONDAY, back_up_monday, paused_at, reads_rows, restore
+from test_stopped_table_restores import TABLE as ORDERS
+
+
+def test_a_dropped_table_stays_in_the_backup_until_its_time_is_up(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    for note in ("first", "second"):
+        create(frail, "--tablets", "2")
+        Writer(frail).append(f"{note} merged")
+        frail.run("checkpoint", TABLE)
+        Writer(frail).append(f"{note} unmerged")
+        frail.run("backup", "--to", VAULT)
+        frail.run("table", "drop", TABLE, "--yes")
+    assert [frail.json("backup", "--to", VAULT)["tables"] for _ in range(2)] == [0, 0]
+    one = ("restore", "--from", VAULT, "--table", TABLE, "--as")
+
+    frail.run(*one, "back.second")
+    frail.run(*one, "back.first", "--dropped", "2")
+
+    for note in ("first", "second"):
+        assert notes(frail, f"back.{note}") == [f"{note} merged", f"{note} unmerged"]
+        frail.run("table", "drop", f"back.{note}", "--yes")
+    assert frail.json("restore", "--from", VAULT, "--store", NEW)["tables"] == 0
+    frail.run("backup", "--to", VAULT, "--keep-dropped", "1ms")
+    assert "has no table" in refusal(frail, *one, "back.none")
+    assert not keys(frail, f"{VAULT.removeprefix('s3://lake/')}/files/")
+
+
+def test_a_backup_spoils_no_restore_of_a_dropped_table_on_nodes_that_cannot_mark_it(frail: FrailCluster) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    back_up_monday(frail)
+    frail.run("table", "drop", ORDERS, "--yes")
+
+    with paused_at(frail, reads_rows, *restore(MONDAY)) as slow:
+        frail.run("backup", "--to", MONDAY)
+
+    assert slow.wait(PATIENCE_S) == 0, slow.communicate()[1]
+    frail.run(*restore(MONDAY, "shop.again"))
+    assert frail.count(ORDERS) == frail.count("shop.again") == 3
+
+
+def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    create(frail, "--tablets", "2", table="job.output")
+    writer = Writer(frail)
+    writer.append("early")
+
+    def copies_the_input(request: StoreRequest) -> bool:
+        return request.method == "PUT" and "/logged/" in request.path
+
+    with paused_at(frail, copies_the_input, "backup", "--to", VAULT, "--json") as backup:
+        writer.append("late")
+        with connect(frail) as client, client.transaction("job.output", "job") as out:
+            out.commit(client.checkpoint(TABLE).position)
+
+    backed_up = json.loads(backup.communicate(timeout=PATIENCE_S)[0])
+    restored = frail.json("restore", "--from", VAULT, "--store", NEW)
+    assert not restored.get("cursors_ahead")
+    assert [(report["tables"], report["rows"]) for report in (backed_up, restored)] == [(2, 2), (2, 2)]
+    serve(frail, NEW)
+    assert notes(frail) == ["early", "late"]
