@@ -1,5 +1,6 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.api.transaction.CommittedState;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
