@@ -148,11 +148,11 @@ def test_so_is_one_under_a_name_that_came_after_the_handle(
 
 
 def test_but_the_repeat_of_a_stored_commit_is_confirmed(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    (tmp_path / "added=7").mkdir()
-    (tmp_path / "added=7/part.csv").write_text("id\n3\n")
+    (tmp_path / "ordered=7").mkdir()
+    (tmp_path / "ordered=7/part.csv").write_text("id\n3\n")
     words = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
     first = cluster.json(*words)
-    cluster.run("table", "add-column", table, "added", "int")
+    cluster.run("table", "rename-column", table, "day", "ordered")
 
     assert cluster.json(*words) == first
     assert cluster.count(table, "--where", "id = 3") == 1
