@@ -243,20 +243,16 @@ def test_a_signed_url_ends_with_its_token(secured: Secured) -> None:
         assert not still_works
 
 
-@known("Only the first certificate's date is checked")
 def test_a_chain_with_an_expired_authority_is_not_taken_up(secured: Secured) -> None:
     with patch("trustme.DEFAULT_EXPIRY", datetime(2001, 2, 3, tzinfo=UTC)):
         authority = trustme.CA().create_child_ca()
     issued = authority.issue_cert("127.0.0.1")
     (secured.folder / "tls-cert").write_bytes(b"".join(pem.bytes() for pem in issued.cert_chain_pems))
     issued.private_key_pem.write_to_path(secured.folder / "tls-key")
-    wait_until(lambda: re.search("Reloaded|expired at", secured.log()), "the node to judge the files")
 
-    with the_fault():
-        assert "Reloaded" not in secured.log()
+    secured.await_refusal("expired at 2001-02-03")
 
 
-@known("A token's beginning is looked for only in the last text")
 def test_a_tokens_file_that_stops_twice_admits_no_part_of_a_token(secured: Secured) -> None:
     tokens = secured.folder / "tokens-file"
     whole = tokens.read_text()
@@ -266,6 +262,4 @@ def test_a_tokens_file_that_stops_twice_admits_no_part_of_a_token(secured: Secur
     wait_until(lambda: len(re.findall("Reloaded|within a token", secured.log())) > 1, "the node to judge the file")
 
     with secured.client(OLD[:-2]) as part:
-        refused = is_refused(part)
-    with the_fault():
-        assert refused
+        assert is_refused(part)

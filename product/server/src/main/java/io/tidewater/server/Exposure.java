@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,9 +111,11 @@ final class Exposure {
     /** Takes up new tokens, certificates and authorities as their files change, until the result is closed. */
     FileWatch keepCurrent(String address, HttpListener listener, Connections connections) {
         var watch = new FileWatch();
+        var earlierWords = new HashSet<String>();
         settings.find(Options.TOKENS_FILE)
                 .ifPresent(file -> follow(watch, List.of(file), (before, texts) -> {
-                    Tokens.requireWhole(file, texts.getFirst(), before.getFirst());
+                    earlierWords.addAll(Tokens.wordsOf(before.getFirst()));
+                    Tokens.requireWhole(file, texts.getFirst(), earlierWords);
                     Tokens next = Tokens.parse(file, texts.getFirst());
                     // First, or a new token's request could be admitted and then cut.
                     connections.keepOnly(next.grants());

@@ -51,15 +51,18 @@ public final class Tokens {
         return tokens;
     }
 
-    /** Refuses a text whose writer seems to have stopped within one of the tokens of the text before it. */
-    public static void requireWhole(Path file, String text, String before) {
-        String last = List.of(text.split("\\s", -1)).getLast();
-        List<String> words = List.of(before.split("\\s", -1));
+    /** Refuses a text whose writer seems to have stopped within one of the {@code words} of earlier texts. */
+    public static void requireWhole(Path file, String text, Set<String> words) {
+        String last = wordsOf(text).getLast();
         if (TOKEN.matcher(last).matches()
                 && !words.contains(last)
                 && words.stream().anyMatch(word -> word.startsWith(last))) {
             throw invalid(file + " ends within a token: finish it, or end its last line");
         }
+    }
+
+    public static List<String> wordsOf(String text) {
+        return List.of(text.split("\\s", -1));
     }
 
     /** What this node shows its peers: the first node token. It accepts all of them, so that one can be replaced. */

@@ -23,6 +23,7 @@ import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +129,7 @@ public final class HttpListener implements AutoCloseable {
     /** Refuses a certificate with which nobody could reach this port at that URL. */
     public void requireCertifiedFor(String url) {
         if (encryption != null) {
-            requireCertified(encryption.certificate(), url);
+            requireCertified(encryption.chain(), url);
         }
     }
 
@@ -138,23 +139,24 @@ public final class HttpListener implements AutoCloseable {
             Objects.requireNonNull(encryption)
                     .present(
                             (X509KeyManager) tls.getKeyManagerFactory(vertx).getKeyManagers()[0],
-                            certificate -> requireCertified(certificate, url));
+                            chain -> requireCertified(chain, url));
         } catch (Exception e) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()), e);
         }
     }
 
-    private static void requireCertified(X509Certificate certificate, String url) {
+    private static void requireCertified(List<X509Certificate> chain, String url) {
         URI address = URI.create(url);
         if (!"https".equals(address.getScheme())) {
             return;
         }
-        Instant expiry = certificate.getNotAfter().toInstant();
-        if (expiry.isBefore(Instant.now())) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST,
-                    "tls-cert expired at " + expiry + ": renew it, or correct this machine's clock");
-        }
+        X509Certificate certificate = chain.getFirst();
+        requireUnexpired("tls-cert", certificate);
+        // Further up, a chain may have an old cross-signature that clients do without.
+        chain.stream()
+                .filter(link -> link.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+                .max(Comparator.comparing(X509Certificate::getNotAfter))
+                .ifPresent(issuer -> requireUnexpired("the authority in tls-cert", issuer));
         try {
             // A certificate has neither an IPv6 address's brackets nor an absolute name's last dot.
             new DefaultHostnameVerifier().verify(address.getHost().replaceAll("[\\[\\]]|\\.$", ""), certificate);
@@ -162,6 +164,15 @@ public final class HttpListener implements AutoCloseable {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
                     "tls-cert is not for this node's address, so change it or set --advertise: " + e.getMessage());
+        }
+    }
+
+    private static void requireUnexpired(String what, X509Certificate certificate) {
+        Instant expiry = certificate.getNotAfter().toInstant();
+        if (expiry.isBefore(Instant.now())) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    what + " expired at " + expiry + ": renew it, or correct this machine's clock");
         }
     }
 

@@ -63,8 +63,8 @@ final class PortTls implements AutoCloseable {
 
     private volatile Identity identity;
 
-    /** A certificate, and its contexts for TLS 1.3 and 1.2. */
-    private record Identity(X509Certificate certificate, CompletableFuture<SslContext> current, SslContext older) {
+    /** A certificate's chain, and its contexts for TLS 1.3 and 1.2. */
+    private record Identity(List<X509Certificate> chain, CompletableFuture<SslContext> current, SslContext older) {
         void release() {
             current.thenAccept(ReferenceCountUtil::release);
             ReferenceCountUtil.release(older);
@@ -101,16 +101,16 @@ final class PortTls implements AutoCloseable {
         return signers;
     }
 
-    X509Certificate certificate() {
-        return identity.certificate();
+    List<X509Certificate> chain() {
+        return identity.chain();
     }
 
     /** Answers later handshakes with these keys, unless {@code check} throws. */
-    void present(X509KeyManager keys, Consumer<X509Certificate> check) throws SSLException {
+    void present(X509KeyManager keys, Consumer<List<X509Certificate>> check) throws SSLException {
         Identity next = identityOf(keys);
         Identity unused = next;
         try {
-            check.accept(next.certificate());
+            check.accept(next.chain());
             Futures.await(next.current());
             long stamp = identityInUse.writeLock();
             unused = identity;
@@ -132,7 +132,8 @@ final class PortTls implements AutoCloseable {
         requirePair(key, chain[0]);
         SslContext older = build(SslContextBuilder.forServer(key, chain), "TLSv1.2");
         // The signer's library takes a while to load, in which the node can join its cluster.
-        return new Identity(chain[0], CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers), older);
+        return new Identity(
+                List.of(chain), CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers), older);
     }
 
     void helpWithHandshakes() {
