@@ -89,6 +89,9 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
         read_with_pyiceberg.pinned(receipt)
     with pytest.raises(ValueError, match="checkpoint-again"):
         read_with_polars.pinned(receipt).collect()
+    listed = cluster.json("table", "locations")
+    for shown in (cluster.json("table", "describe", table), *(each for each in listed if each["table"] == table)):
+        assert shown["metadata_location"].startswith("checkpoint-again://")
 
     cluster.proxy.mischief = behave
     assert read_with_polars.pinned(readable_checkpoint(tw, table)).filter(pl.col("x") > 0.1).collect().height == 1

@@ -107,14 +107,8 @@ final class CheckpointCalls {
                 sealed.tableId(),
                 sealed.tablets(),
                 tablet.numbering().shown(sealed.generation()),
-                tablet.isHome() && !publisher.holdsBack(tablet) ? receiptOf(tablet) : null,
+                tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
                 tablet.isHome() ? context.manifest().origin() : null);
-    }
-
-    /** A checkpoint does not outwait a long rewrite, but it must not lead a stock reader to wrong rows. */
-    private Receipt receiptOf(Tablet home) {
-        Receipt receipt = views.receipt(home);
-        return context.env().lake().mayBeMisread(home.definition(), home.home().base()) ? receipt.withheld() : receipt;
     }
 
     CompletableFuture<Reply> compact(Call.Compact call) {
@@ -184,7 +178,7 @@ final class CheckpointCalls {
                     Tablet tablet = lookup.existing(ref);
                     List<Long> generations = generationsOf(tablet, call);
                     return isPublished(tablet, generations)
-                            ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? receiptOf(tablet) : null)
+                            ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? views.receipt(tablet) : null)
                             : merger.progressOf(tablet, generations.get(tablet.index()));
                 });
     }

@@ -122,7 +122,11 @@ public final class Shard {
         var tombstones = new Tombstones(context);
         var intents = new DefinitionPropagator(context, tombstones);
         var lookup = new Lookup(context, intents);
-        var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
+        var views = new Views(
+                manifest,
+                node.env().store(),
+                context.log()::readableUntilMillis,
+                node.env().lake()::mayBeMisread);
         reinstaller = new Reinstaller(context);
         gainer = new ColumnGainer(context, lookup, views, publisher);
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);

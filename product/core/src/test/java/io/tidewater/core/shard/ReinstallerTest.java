@@ -69,7 +69,8 @@ class ReinstallerTest {
     }
 
     private Caller home() {
-        Reply view = new Views(manifest, store, manifest::writtenAtMillis).tablet(manifest.named(NAME, 0));
+        Reply view =
+                new Views(manifest, store, manifest::writtenAtMillis, (_, _) -> false).tablet(manifest.named(NAME, 0));
         return new Caller() {
             @Override
             @SuppressWarnings("unchecked") // It is only asked to read the home.

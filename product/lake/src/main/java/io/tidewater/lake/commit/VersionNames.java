@@ -28,6 +28,11 @@ public final class VersionNames {
         return upkeepOf(table, base) == Upkeep.RENEWAL && !base.metadataKey().contains(LEGIBLE);
     }
 
+    /** With no node to find out, an earlier release's version has the benefit of the doubt. */
+    public static boolean wasFoundMisleading(BaseTable base) {
+        return has(base, OUTDATED) && !base.metadataKey().contains(LEGIBLE);
+    }
+
     static String stemOf(boolean outdated) {
         return outdated ? OUTDATED : SOUND;
     }

@@ -17,6 +17,7 @@ import io.tidewater.core.log.Takeover;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
+import io.tidewater.lake.commit.VersionNames;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -113,6 +114,7 @@ public final class StoredCluster {
     }
 
     private Views views(Manifest manifest) {
-        return new Views(manifest, store, manifest::writtenAtMillis);
+        return new Views(
+                manifest, store, manifest::writtenAtMillis, (_, base) -> VersionNames.wasFoundMisleading(base));
     }
 }

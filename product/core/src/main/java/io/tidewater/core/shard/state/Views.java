@@ -5,10 +5,12 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,15 @@ public final class Views {
     private final Manifest manifest;
     private final ObjectStore store;
     private final LongSupplier readableUntilMillis;
+    private final BiPredicate<TableDefinition, BaseTable> isWithheld;
 
-    public Views(Manifest manifest, ObjectStore store, LongSupplier readableUntilMillis) {
+    /** @param isWithheld whether a version's location could lead a stock reader to wrong rows */
+    public Views(
+            Manifest manifest,
+            ObjectStore store,
+            LongSupplier readableUntilMillis,
+            BiPredicate<TableDefinition, BaseTable> isWithheld) {
+        this.isWithheld = isWithheld;
         this.manifest = manifest;
         this.store = store;
         this.readableUntilMillis = readableUntilMillis;
@@ -27,7 +36,7 @@ public final class Views {
     /** The version was current when the last object was sent, and its files outlive its successor by the retention. */
     public Receipt receipt(Tablet home) {
         BaseTable base = home.home().base();
-        return new Receipt(
+        var receipt = new Receipt(
                 home.ref().table(),
                 home.definition().id(),
                 store.locationOf(base.metadataKey()),
@@ -35,6 +44,7 @@ public final class Views {
                 readableUntilMillis.getAsLong(),
                 home.numbering().shown(home.home().published()),
                 base.position(home.definition()).toString());
+        return isWithheld.test(home.definition(), base) ? receipt.withheld() : receipt;
     }
 
     public Reply.Table table(Tablet home) {
