@@ -6,12 +6,10 @@
 
 **Cause.** A merge padded rows only to twice their width and some 15 columns more. Past that, each checkpoint published narrow files, which K114's fix withholds. Checkpoints wait only once for a rewrite, so none saw a clean version.
 
-**Fix, in part.** A merge of up to 65,536 such rows pads some 200 columns. Frequent checkpoints make small merges, so that covers the likeliest case.
+**Fix, in part.** Every merge pads some 200 columns. At first only merges of up to 65,536 rows did, which left a busy writer's table shut and saved nothing: maintenance then wrote those rows again.
 
-**Not tried.** Padding every merge encodes each null in each partition, which has no bound for a backlog and thousands of columns. Having every checkpoint wait would slow them all through a large table's rewrite.
+**Tests.** `OutdatedFilesTest.aSmallMergeOfAMuchNarrowerWriterLeavesTheTableReadable` and `soDoesALargeOne` failed before.
 
-**Test.** `OutdatedFilesTest.aSmallMergeOfAMuchNarrowerWriterLeavesTheTableReadable` failed before.
+**Left.** Wider changes: `andOneThatLacksHundredsOfColumns` is expected to fail. Padding thousands of columns in each partition's file has no bound. Reopening the writer ends it.
 
-**Left.** Larger merges and wider changes: `soDoesALargeOne` and `andOneThatLacksHundredsOfColumns` are expected to fail. Reopening the writer ends it. A whole fix has merges add null columns without encoding them, as maintenance does.
-
-**Cost.** Such a small merge decodes its rows and encodes up to 13 million nulls, and each of its files has up to 16 KB more of footer. It was not timed.
+**Cost.** Such a merge decodes its rows and encodes the nulls, and each of its files has up to 16 KB more of footer. It was not timed.

@@ -471,12 +471,10 @@ class OutdatedFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A large merge pads few columns", withExceptions = MultipleFailuresError.class)
     void soDoesALargeOne() {
         var table = afterAMergeOfNarrowRows(100_000, 40);
 
-        assertSoftly(fault -> fault.assertThat(table.lake.mayBeMisread(table.definition, table.base))
-                .isFalse());
+        assertThat(table.lake.mayBeMisread(table.definition, table.base)).isFalse();
     }
 
     @Test

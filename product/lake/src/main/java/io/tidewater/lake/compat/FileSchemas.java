@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -29,13 +28,8 @@ public final class FileSchemas {
     /** What a column takes in a footer for each row group, apart from its path. */
     private static final int CHUNK_BYTES = 64;
 
-    /** Some 15 columns. Checkpoints wait for a merge, so a large one leaves more than that to maintenance. */
-    private static final int MERGE_PADDING = 1 << 10;
-
-    /** Some 200 columns. Frequent checkpoints make small merges, and each that is left narrow spoils its own receipt. */
-    private static final int SMALL_MERGE_PADDING = 16 << 10;
-
-    private static final int SMALL_MERGE_ROWS = 1 << 16;
+    /** Some 200 columns. A merge that is left narrow spoils its own receipt, but each column lengthens every file's footer. */
+    private static final int MERGE_PADDING = 16 << 10;
 
     /** Some 200 fields. Release 0.2 left out what structs had gained if it was more, and named the file as if it had not. */
     private static final int STRUCT_PADDING_OF_RELEASE_2 = 16 << 10;
@@ -157,17 +151,15 @@ public final class FileSchemas {
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }
 
-    /** The id of the schema that a merge pads so many rows to if they were appended in {@code schemaId}. */
-    public static int ofMerged(TableDefinition table, int schemaId, LongSupplier rows) {
+    /** The id of the schema that a merge pads rows to if they were appended in {@code schemaId}. */
+    public static int ofMerged(TableDefinition table, int schemaId) {
         int needed = schemaId == table.schemaId() ? schemaId : oldestThatServes(table);
         if (needed <= schemaId) {
             return schemaId;
         }
         long padding = widthOf(table.schemas().get(needed))
                 - 2 * widthOf(table.schemas().get(schemaId));
-        return padding <= MERGE_PADDING || (padding <= SMALL_MERGE_PADDING && rows.getAsLong() <= SMALL_MERGE_ROWS)
-                ? needed
-                : schemaId;
+        return padding <= MERGE_PADDING ? needed : schemaId;
     }
 
     /**

@@ -62,8 +62,6 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private final String stem;
     private final Effort effort;
     private final int mostFiles;
-    private final int pieces;
-    private final List<Block> piece;
     private final Iterator<List<Block>> runs;
     private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
     private final Map<Integer, Shape> shapes = new HashMap<>();
@@ -84,8 +82,6 @@ public final class BlockJoiner implements Iterator<Encoded> {
         this.table = table;
         this.codec = codec;
         this.stem = stem;
-        this.pieces = pieces;
-        this.piece = blocks;
         long fileMemory = Math.max(MEMORY_FOR_A_FILE, ListedStatistics.mostAddedBytes(table.schema()));
         this.mostFiles = (int) Math.max(1, LIST_MEMORY_BYTES / fileMemory / pieces);
         this.detailBytesLeft = LIST_MEMORY_BYTES / DETAILS_IN_MEMORY / pieces;
@@ -154,22 +150,13 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private Shape shapeOf(int schemaId) {
         return shapes.computeIfAbsent(schemaId, _ -> {
             Schema own = table.schemas().get(schemaId);
-            int stored = FileSchemas.ofMerged(table, schemaId, () -> pieces * rowsIn(schemaId));
+            int stored = FileSchemas.ofMerged(table, schemaId);
             return new Shape(
                     stored,
                     stored == schemaId
                             ? own
                             : FileSchemas.padded(List.of(own), table.schemas().get(stored)));
         });
-    }
-
-    /** No fewer than this piece has of that schema. */
-    private long rowsIn(int schemaId) {
-        Schema schema = table.schemas().get(schemaId);
-        return piece.stream()
-                .filter(block -> block.schemaId() == schemaId)
-                .mapToLong(block -> codec.slotsOf(schema, block)[0])
-                .sum();
     }
 
     /** Gives the bytes that stay in memory until the files are written. */
