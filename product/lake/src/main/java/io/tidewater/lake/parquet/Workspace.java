@@ -25,7 +25,9 @@ final class Workspace implements AutoCloseable {
     private static final int SMALL_PAGE_MATCH_BYTES = 6;
 
     private static final int MAX_IDLE_BYTES = 8 << 20;
-    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Buffers only grow, so a pool that kept every workspace would creep up to the largest size for each of them. */
+    private static final long LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final BlockingDeque<Workspace> IDLE =
             new LinkedBlockingDeque<>(2 * Runtime.getRuntime().availableProcessors());
 
@@ -49,7 +51,7 @@ final class Workspace implements AutoCloseable {
     private long rawBytes;
     private int[] integers = new int[0];
     private int[] otherIntegers = new int[0];
-    private volatile long idleSinceNanos;
+    private final long madeNanos = System.nanoTime();
 
     private Workspace() {}
 
@@ -123,22 +125,18 @@ final class Workspace implements AutoCloseable {
 
     @Override
     public void close() {
+        closeAt(System.nanoTime());
+    }
+
+    void closeAt(long nowNanos) {
         boolean swollen =
                 (long) pages.array().length + block.array().length + compressed.array().length + 4L * integers.length
                         > MAX_IDLE_BYTES;
-        idleSinceNanos = System.nanoTime();
-        if (swollen || !IDLE.offerFirst(this)) {
+        if (swollen || nowNanos - madeNanos > LIFE_NANOS || !IDLE.offerFirst(this)) {
             zstd.close();
         }
-        dropStalest();
-    }
-
-    /** Buffers only grow, so a pool that kept every workspace would creep up to the largest size for each of them. */
-    private static void dropStalest() {
         Workspace stalest = IDLE.peekLast();
-        if (stalest != null
-                && System.nanoTime() - stalest.idleSinceNanos > MAX_IDLE_NANOS
-                && IDLE.removeLastOccurrence(stalest)) {
+        if (stalest != null && nowNanos - stalest.madeNanos > LIFE_NANOS && IDLE.removeLastOccurrence(stalest)) {
             stalest.zstd.close();
         }
     }
