@@ -22,7 +22,7 @@ public final class NewBuckets {
     }
 
     private static void watch(Environment env, SpareRecords spares) {
-        spares.update();
+        spares.update(env.level().current());
         env.loop()
                 .sleep(INTERVAL)
                 .thenCompose(_ -> AddedBucket.useKnown(env.store()))

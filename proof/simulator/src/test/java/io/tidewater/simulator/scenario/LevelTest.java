@@ -39,6 +39,16 @@ class LevelTest {
     }
 
     @Test
+    void theCopyThatNodesStartFromWithoutTheFirstBucketRisesToo() {
+        roll(story.cluster.machines(), NEXT);
+        story.until(() -> level() == NEXT);
+        story.pass(10);
+
+        byte[] spare = story.cluster.store().objects().get(Keys.MIRRORS + "1/" + Keys.CLUSTER);
+        assertThat(ClusterFile.read(spare).level()).isEqualTo(NEXT);
+    }
+
+    @Test
     void itWaitsForAnOldNodeThatIsBeingRestarted() {
         roll(others, NEXT);
         story.pass(LONG_ENOUGH_SECONDS);

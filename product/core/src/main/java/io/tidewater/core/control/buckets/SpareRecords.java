@@ -21,7 +21,7 @@ public final class SpareRecords {
     static final String CLUSTER = FOLDER + Keys.CLUSTER;
 
     private final ObjectStore store;
-    private final ClusterFile cluster;
+    private ClusterFile cluster;
     private CompletableFuture<Integer> bucketsCopied = Futures.completed(0);
 
     /** @param cluster an upgraded one, since an upgrade needs the first bucket */
@@ -65,12 +65,16 @@ public final class SpareRecords {
     }
 
     /** Begins to store the copies, unless they are up to date or on their way. For one thread at a time. */
-    public void update() {
+    public void update(int level) {
         Buckets buckets = store.buckets();
         int known = buckets.known();
-        if (buckets.first() <= BUCKET || !bucketsCopied.isDone() || bucketsCopied.resultNow() == known) {
+        if (buckets.first() <= BUCKET
+                || !bucketsCopied.isDone()
+                || (bucketsCopied.resultNow() == known && level <= cluster.level())) {
             return;
         }
+        ClusterFile current = level > cluster.level() ? cluster.at(level) : cluster;
+        cluster = current;
         CompletableFuture<Void> stored = Futures.done();
         for (int number = buckets.first(); number < known; number++) {
             String key = FOLDER + AddedBucket.keyOf(number);
@@ -78,6 +82,6 @@ public final class SpareRecords {
             stored = stored.thenCompose(_ -> store.upload(key, Envelope.CLUSTER.write(added)));
         }
         bucketsCopied =
-                stored.thenCompose(_ -> copy(cluster, store)).handle((_, failure) -> failure == null ? known : 0);
+                stored.thenCompose(_ -> copy(current, store)).handle((_, failure) -> failure == null ? known : 0);
     }
 }
