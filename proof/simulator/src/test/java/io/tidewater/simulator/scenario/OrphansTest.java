@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
@@ -15,6 +16,7 @@ import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Rule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,6 +59,27 @@ class OrphansTest {
                 .thenCompose(writer -> writer.append(1))
                 .thenCompose(_ -> story.client.checkpoint(table))));
         assertThat(stored(ToyLake.DATA_SUFFIX)).anyMatch(key -> key.contains("-2/") || key.contains("-3/"));
+    }
+
+    @Test
+    void aDeposedOwnerThatWakesUploadsNoneOfItsOldRows() {
+        story.write(1);
+        var old = story.freezeOwner();
+        story.pass(60);
+        var uploads = new ArrayList<String>();
+        var watch = story.when(
+                Story.sentBy(old)
+                        .and(request ->
+                                request.puts() && request.key().contains(Keys.UPLOADS) && uploads.add(request.key())),
+                Fate.VANISHES);
+        String ofItsEpoch =
+                Keys.uploadsOf(story.manifest().shard(), story.manifest().epoch() - 1);
+
+        old.wake();
+        story.pass(5);
+        watch.lift();
+
+        assertThat(uploads).noneMatch(key -> key.contains(ofItsEpoch) || key.endsWith(ToyLake.DATA_SUFFIX));
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 public final class Chores {
     private static final Duration FIRST_RETRY = Duration.ofMillis(250);
     private static final int MOST_DOUBLINGS = 6;
+    private static final Duration FROZEN = Duration.ofSeconds(30);
 
     private final Scheduler loop;
     private final ShardLog log;
@@ -35,10 +36,19 @@ public final class Chores {
         log.onClose(() -> rounds.values().forEach(Stalls.Work::end));
     }
 
+    /** A node that was frozen first checks its claim. It would otherwise upload rows that may since have been erased. */
     public void after(Duration delay, Runnable task) {
-        loop.schedule(delay, () -> {
+        long dueNanos = loop.nanoTime() + delay.toNanos();
+        Runnable ifOpen = () -> {
             if (log.isOpen()) {
                 task.run();
+            }
+        };
+        loop.schedule(delay, () -> {
+            if (log.isOpen() && loop.nanoTime() - dueNanos > FROZEN.toNanos()) {
+                log.confirm().whenComplete((_, _) -> ifOpen.run());
+            } else {
+                ifOpen.run();
             }
         });
     }
