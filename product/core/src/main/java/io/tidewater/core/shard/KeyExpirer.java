@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,16 +25,20 @@ final class KeyExpirer {
     /** Keys expire together in so many steps of their time, so that forgetting them takes few records. */
     private static final int STEPS = 60;
 
-    /** A copy is refused this long before its first one may be forgotten. */
+    /** A copy is refused this long before its first one may be forgotten, or a fifth of its time if that is less. */
     private static final Duration MARGIN = Duration.ofMinutes(1);
+
+    private static final int MARGIN_DIVISOR = 5;
 
     private final ShardContext context;
     private final WaryClock clock;
     private final Set<Tablet> tablets = new LinkedHashSet<>();
+    private final long beganNanos;
     private boolean running;
 
     KeyExpirer(ShardContext context) {
         this.context = context;
+        this.beganNanos = context.env().loop().nanoTime();
         this.clock = new WaryClock(this::toldTime, context.env().loop()::nanoTime, longestKept());
         context.manifest().tablets().forEach(this::watch);
     }
@@ -41,17 +46,24 @@ final class KeyExpirer {
     /** The record of a post. Its name is what makes two posts the same, and no key can spell that of a post without one. */
     LogRecord.Append recordOf(LogRecord.Append sent) {
         String key = sent.cursor();
-        long keptMillis = (key == null ? WITHOUT_A_KEY : context.settings().keyRetention()).toMillis();
+        long keptMillis = keptMillis(sent);
+        // Its copies are judged by the sender's date, which may be ahead.
+        long from = Math.max(clock.now().latestMillis(), sent.offset());
         long step = Math.ceilDiv(keptMillis, STEPS);
         return sent.asPost(
                 key == null ? "#" + sent.sequence() + " " + sent.stream() : nameOf(key),
-                Math.ceilDiv(clock.now().latestMillis() + keptMillis, step) * step);
+                Math.ceilDiv(from + keptMillis, step) * step);
     }
 
     /** Whether an earlier copy of this post may have been forgotten. A node that freezes sends its copy on waking. */
     boolean isTooOld(LogRecord.Append sent) {
-        Duration oldest = (sent.cursor() == null ? WITHOUT_A_KEY : longestKept()).minus(MARGIN);
-        return sent.offset() != 0 && clock.now().earliestMillis() - sent.offset() > oldest.toMillis();
+        long kept = keptMillis(sent);
+        long oldest = kept - Math.min(MARGIN.toMillis(), kept / MARGIN_DIVISOR);
+        return sent.offset() != 0 && clock.now().earliestMillis() - sent.offset() > oldest;
+    }
+
+    private long keptMillis(LogRecord.Append sent) {
+        return (sent.cursor() == null ? WITHOUT_A_KEY : context.settings().keyRetention()).toMillis();
     }
 
     static String nameOf(String key) {
@@ -68,6 +80,11 @@ final class KeyExpirer {
 
     private CompletableFuture<Void> round() {
         tablets.removeIf(tablet -> tablet.isDropped() || tablet.keys().size() == 0);
+        // Without the store's time, an earlier owner's keys are dated by a clock that may be far from this node's.
+        if (storeTime().isEmpty()
+                && context.env().loop().nanoTime() - beganNanos < longestKept().toNanos()) {
+            return Futures.done();
+        }
         long now = clock.now().earliestMillis();
         return Futures.allOf(tablets.stream()
                 .filter(tablet -> tablet.keys().anyExpiredAt(now))
@@ -81,9 +98,10 @@ final class KeyExpirer {
 
     private StoreTime toldTime() {
         long own = context.env().loop().wallMillis();
-        return context.env()
-                .store()
-                .storeTime(context.manifest().folder().log())
-                .orElse(new StoreTime(own, own));
+        return storeTime().orElse(new StoreTime(own, own));
+    }
+
+    private Optional<StoreTime> storeTime() {
+        return context.env().store().storeTime(context.manifest().folder().log());
     }
 }

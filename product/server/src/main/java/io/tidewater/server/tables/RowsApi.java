@@ -56,11 +56,16 @@ public final class RowsApi {
                         .executor(Runnable::run)
                         .build()
                         .asMap(),
-                () -> Math.max(
-                        client.scheduler().wallMillis(),
-                        store.storeTime(Keys.CLUSTER)
-                                .map(StoreTime::latestMillis)
-                                .orElse(0L)));
+                () -> dateOfAPost(client.scheduler().wallMillis(), store));
+    }
+
+    /** Too early a date gets a post refused, and a late one only keeps its key longer. So the node's clock counts too, up to an hour ahead. */
+    private static long dateOfAPost(long ownMillis, ObjectStore store) {
+        return store.storeTime(Keys.CLUSTER)
+                .map(StoreTime::latestMillis)
+                .map(told ->
+                        Math.clamp(ownMillis, told, told + Duration.ofHours(1).toMillis()))
+                .orElse(ownMillis);
     }
 
     public Endpoint endpoint() {

@@ -90,6 +90,7 @@ public final class SimulatedStore {
     }
 
     private Duration dateError = Duration.ZERO;
+    private boolean tellsTheTime = true;
 
     public SimulatedStore(World world) {
         this(world, STRIPES);
@@ -98,6 +99,10 @@ public final class SimulatedStore {
     /** From now on its answers tell a time that is wrong by this much. */
     public void setDateError(Duration error) {
         dateError = error;
+    }
+
+    public void tellTheTime(boolean tells) {
+        tellsTheTime = tells;
     }
 
     public SimulatedStore(World world, int stripes) {
@@ -450,7 +455,7 @@ public final class SimulatedStore {
         @Override
         public Optional<StoreTime> storeTime(String prefix) {
             long now = Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000 + dateError.toMillis();
-            return Optional.of(new StoreTime(now, now));
+            return tellsTheTime ? Optional.of(new StoreTime(now, now)) : Optional.empty();
         }
 
         @Override

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -41,21 +41,25 @@ class PostsTest {
     @AutoClose
     final Story story = new Story(Story.hasty().keyRetention(Duration.ofSeconds(KEPT_SECONDS)), 1);
 
-    private final Poster poster =
-            new Poster("poster", new HashMap<>(), () -> story.client.host().wallMillis());
+    private Duration postersClockError = Duration.ZERO;
+    private final Poster poster = new Poster(
+            "poster", new HashMap<>(), () -> story.client.host().wallMillis() + postersClockError.toMillis());
 
-    @Test
-    void aKeyIsKeptForItsTimeWhateverTheOwnersClocksSayAndThenForgottenUnasked() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aKeyIsKeptForItsTimeWhateverTheOwnersClocksSayAndThenForgottenUnasked(boolean storeTellsTheTime) {
+        story.cluster.store().tellTheTime(storeTellsTheTime);
         Machine first = story.owner();
         first.setClockError(Duration.ofHours(-1));
         story.peersOf(first).forEach(heir -> heir.setClockError(Duration.ofHours(1)));
         assertThat(postNewRow("key")).isEmpty();
 
         story.restartOwner();
+        postersClockError = storeTellsTheTime ? Duration.ZERO : Duration.ofHours(1);
         story.pass(KEPT_SECONDS - 15);
         assertThat(postNewRow("key")).contains(ErrorCode.KEY_REUSED);
 
-        story.pass(25);
+        story.pass(storeTellsTheTime ? 25 : 300);
         assertThat(story.tablet(0).keys().size()).isZero();
         assertThat(postNewRow("key")).isEmpty();
         assertThat(story.rows()).isEqualTo(2);
@@ -76,9 +80,10 @@ class PostsTest {
     }
 
     @ParameterizedTest
-    @NullSource
-    @ValueSource(strings = "key")
-    void aCopyThatAFrozenNodeSendsAfterItsKeyIsForgottenStoresNothing(@Nullable String key) {
+    @CsvSource({", 0", "key, 0", ", 600", "key, 600"})
+    void aCopyThatAFrozenNodeSendsAfterItsKeyIsForgottenStoresNothing(@Nullable String key, int secondsFast) {
+        var poster =
+                new Poster("frozen", new HashMap<>(), () -> story.client.host().wallMillis() + 1000L * secondsFast);
         var sent = new ArrayList<Call<?>>();
         Caller recording = new Caller() {
             @Override
@@ -91,7 +96,11 @@ class PostsTest {
         byte[] row = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, batch.firstId(), 1));
         story.await(poster.post(recording, ORDERS, key, _ -> Futures.completed(row)));
         assertThat(story.await(story.ask(story.owner(), sent.getLast()))).isEqualTo(new Reply.Appended(1));
-        story.pass(330);
+        for (int seconds = 0;
+                seconds < 330 + secondsFast && story.tablet(0).keys().size() > 0;
+                seconds++) {
+            story.pass(1);
+        }
         assertThat(story.tablet(0).keys().size()).isZero();
 
         assertThat(story.await(story.ask(story.owner(), sent.getLast())))
