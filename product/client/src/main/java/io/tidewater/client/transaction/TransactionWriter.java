@@ -85,13 +85,13 @@ public final class TransactionWriter {
     }
 
     /** Stages one batch for the next commit. The same rows give the same part, so a process that starts again makes the same commit. */
-    public CompletableFuture<Part> stageRepeatably(RowFormat format, byte[] batch) {
-        return transactions.stage(table, repeatablePartOf(batch).id(), next.token(), format, batch);
+    public CompletableFuture<Part> stageRepeatably(RowFormat format, byte[] batch, int reading) {
+        return transactions.stage(table, repeatablePartOf(batch, reading).id(), next.token(), format, batch);
     }
 
-    /** What {@link #stageRepeatably} gives if the batch has rows. */
-    public Part repeatablePartOf(byte[] batch) {
-        String seed = next + "/" + UUID.nameUUIDFromBytes(batch);
+    /** What {@link #stageRepeatably} gives if the batch has rows. Each {@code reading} of the same bytes is another part. */
+    public Part repeatablePartOf(byte[] batch, int reading) {
+        String seed = next + "/" + UUID.nameUUIDFromBytes(batch) + (reading == 0 ? "" : "/" + reading);
         return new Part(
                 UUID.nameUUIDFromBytes(seed.getBytes(StandardCharsets.UTF_8)).toString(), 1);
     }

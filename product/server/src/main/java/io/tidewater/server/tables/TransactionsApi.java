@@ -4,6 +4,7 @@ import static io.tidewater.server.http.Handler.waiting;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.transaction.CommitHandle;
 import io.tidewater.api.transaction.Part;
@@ -22,6 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that open, commit, list and delete transactions, and stage their parts. */
@@ -85,25 +88,7 @@ public final class TransactionsApi {
         byte[] rows = exchange.takeBody();
         Optional<String> replace = given.text("replace");
         if (replace.isPresent()) {
-            TableDefinition table = writer.view(client.describe(exchange));
-            Function<TableDefinition, TransactionWriter> holder =
-                    in -> client.transactions(exchange).resume(in, given.path("name"), handle);
-            Function<Part, CompletableFuture<Long>> commit =
-                    part -> holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), replace.get());
-            CompletableFuture<Long> done;
-            try {
-                done = commit.apply(client.sendRows(
-                        exchange,
-                        table,
-                        rows,
-                        bulk,
-                        in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows)));
-            } catch (TidewaterException staging) {
-                done = Transactions.commitDespite(
-                        staging,
-                        () -> exchange.tie(commit.apply(holder.apply(table).repeatablePartOf(rows))));
-            }
-            exchange.await(done);
+            replace(exchange, writer, rows, replace.get());
             return committed(handle, writer);
         }
         Function<TableDefinition, Call.Append> commit = in -> Transactions.smallCommit(
@@ -121,6 +106,52 @@ public final class TransactionsApi {
                 bulk,
                 in -> client.caller(exchange).call(commit.apply(in)));
         return committed(handle, writer);
+    }
+
+    /** A refused request leaves its part staged, so one whose rows would now be read otherwise must not take that for its own. */
+    private void replace(Exchange exchange, WriterHandle writer, byte[] rows, String filter) {
+        Parameters given = exchange.parameters();
+        TableDefinition current = client.describe(exchange);
+        TableDefinition table = writer.view(current);
+        List<Integer> readings = readingsOf(current, table.schemaId());
+        Function<TableDefinition, TransactionWriter> holder =
+                in -> client.transactions(exchange).resume(in, given.path("name"), CommitHandle.parse(writer.right()));
+        Function<Part, CompletableFuture<Long>> commit = part ->
+                exchange.tie(holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), filter));
+        IntFunction<Part> partIn = reading -> holder.apply(table).repeatablePartOf(rows, reading);
+        CompletableFuture<Long> done;
+        try {
+            done = commit.apply(client.sendRows(
+                    exchange,
+                    table,
+                    rows,
+                    bulk,
+                    in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows, readings.getFirst())));
+        } catch (TidewaterException staging) {
+            done = Transactions.commitDespite(staging, () -> commit.apply(partIn.apply(readings.getFirst())));
+        }
+        // Once the commit is known to be made, naming an earlier part can only confirm it.
+        for (int earlier : readings.subList(1, readings.size())) {
+            if (exchange.await(done.handle(
+                    (_, why) -> why == null || TidewaterException.from(why).code() != ErrorCode.COMMIT_FORGOTTEN))) {
+                break;
+            }
+            done = commit.apply(partIn.apply(earlier));
+        }
+        exchange.await(done);
+    }
+
+    /** The schemas from which on a writer's rows are read in another way than before, newest first. */
+    private static List<Integer> readingsOf(TableDefinition table, int writersSchemaId) {
+        List<Schema> schemas = table.schemas();
+        boolean refused = table.history().replacedName(writersSchemaId).isPresent();
+        return IntStream.range(0, schemas.size())
+                .filter(id -> id == 0
+                        || schemas.get(id).widensAFloatOf(schemas.get(id - 1))
+                        || (refused && id == table.schemaId()))
+                .boxed()
+                .toList()
+                .reversed();
     }
 
     private Answer commitParts(Exchange exchange) {
