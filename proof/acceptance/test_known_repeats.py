@@ -11,27 +11,8 @@ from frail import FrailCluster
 from harness import LAUNCHER, wait_until
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import TABLE, Writer, create, post, stop_nodes
+from repairs import TABLE, create, post, stop_nodes
 from test_backup import connect
-
-
-@known("the node does not know in which schema an older batch was read")
-def test_a_recent_batch_is_confirmed_after_a_float_is_widened(frail: FrailCluster) -> None:
-    frail.start_nodes()
-    frail.run("table", "create", TABLE, "--columns", "ratio float")
-    job = Writer(frail)
-
-    def append(offset: int) -> dict[str, Any]:
-        return post(frail, f"{job.path}/append?handle={job.handle}&offset={offset}", b'{"ratio": 0.1}')
-
-    assert [append(0)["next_offset"], append(1)["next_offset"]] == [1, 2]
-    with connect(frail) as client:
-        client.widen_column(TABLE, "ratio", "float64")
-    assert append(2)["next_offset"] == 3
-
-    again = append(1)
-    with the_fault():
-        assert "code" not in again
 
 
 @known("only level 4 counts a commit's last rows of nulls")

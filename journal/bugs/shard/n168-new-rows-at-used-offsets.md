@@ -6,6 +6,8 @@
 
 **Fix.** See [the rule for repeats](../../decisions/shard/one-rule-for-repeats.md). Over HTTP a batch is acknowledged only on proof. On a connection, one without proof is refused if it lies below the offset at which its writer opened the stream.
 
-**Test.** `RepeatsTest`.
+A shard also remembers the first row of each of its last 8,192 batches, which takes 160 KiB more. Other rows that begin at one of those offsets get `offset_overlap`, on a connection too.
 
-**Left.** On a connection, other batches without proof are still acknowledged as `unverified`, and so are all once a snapshot has lost the opening offset. `LongLifeTest` has that as an expected failure. A restored table has no hashes, so it answers `commit_forgotten` and not `offset_overlap`. A node of 0.3.0 that forwards a request still passes `unverified` on with 200.
+**Tests.** `RepeatsTest`, and `LongLifeTest.otherRowsInPlaceOfARecentBatchAreRefused`. The expected failure that it replaces was wrong: its "other" rows were the stored ones, without their cursor.
+
+**Left.** The libraries of 0.3 send no header that would tell them from a client of one's own. So on a connection, other batches without proof are still acknowledged as `unverified`, and so are all once a snapshot has lost the opening offset. `LongLifeTest` has that as an expected failure. A restored table has no hashes, so it answers `commit_forgotten` and not `offset_overlap`. A node of 0.3.0 that forwards a request still passes `unverified` on with 200.

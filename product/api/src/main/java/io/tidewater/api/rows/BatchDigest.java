@@ -8,14 +8,20 @@ import io.tidewater.api.schema.Schema;
  * they are worked out must never change.
  *
  * <p>The low half of each covers the floating-point values, which a widening changes: the text 0.1 is not the same number
- * as a float and as a double. The high half covers all else, and is the same until a column is dropped.
+ * as a float and as a double. The high half covers all else, and is the same until a column is dropped. It knows text and bytes by
+ * their CRC-32C, which is the same for all values of one length that end in their own, so the low half has a second hash of those.
  *
  * @param all of every row, in order
  */
 public record BatchDigest(long all, long firstRow, long lastRow) {
     /** For a batch that has passed {@link BatchCodec#validate}. */
     public static BatchDigest of(Schema schema, byte[] batch) {
-        return new BatchHasher(batch).hash(schema);
+        return new BatchHasher(batch, true).hash(schema);
+    }
+
+    /** Without the second hash, as a cluster stores them until it is at level 4. */
+    public static BatchDigest beforeLevel4(Schema schema, byte[] batch) {
+        return new BatchHasher(batch, false).hash(schema);
     }
 
     /** Whether two of these hashes, with no drop between their schemas, prove that their rows differ. */

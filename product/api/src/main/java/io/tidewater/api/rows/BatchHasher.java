@@ -46,14 +46,27 @@ final class BatchHasher {
         long all;
         long firstRow;
         long lastRow;
+
+        void add(long value, Slots slots, int slot) {
+            long placed = mix(value + slots.place(slot));
+            all += placed;
+            if (slot < slots.firstEnd()) {
+                firstRow += placed;
+            }
+            if (slot >= slots.lastStart()) {
+                lastRow += mix(value + slots.placeInLastRow(slot));
+            }
+        }
     }
 
     private final BatchInput in;
+    private final boolean mixesBytes;
     private final CRC32C checksum = new CRC32C();
     private final Sums floating = new Sums();
     private final Sums exact = new Sums();
 
-    BatchHasher(byte[] batch) {
+    BatchHasher(byte[] batch, boolean mixesBytes) {
+        this.mixesBytes = mixesBytes;
         this.in = new BatchInput(batch, 0, batch.length);
     }
 
@@ -95,17 +108,13 @@ final class BatchHasher {
             }
             int length = hasLengths ? lengths.readVarint() : 0;
             long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
-            long placed = mix(value + slots.place(slot));
-            sums.all += placed;
+            sums.add(value, slots, slot);
+            if (mixesBytes && layout == Layout.BYTES && length > 0) {
+                floating.add(seed + mixLastBytes(length), slots, slot);
+            }
             items += length;
-            if (slot < slots.firstEnd()) {
-                sums.firstRow += placed;
-                firstItems += length;
-            }
-            if (slot >= slots.lastStart()) {
-                sums.lastRow += mix(value + slots.placeInLastRow(slot));
-                lastItems += length;
-            }
+            firstItems += slot < slots.firstEnd() ? length : 0;
+            lastItems += slot >= slots.lastStart() ? length : 0;
             if (pathsFloat && !floats) {
                 long anywhere = mix(value);
                 exact.all += anywhere;
@@ -186,6 +195,20 @@ final class BatchHasher {
         int at = in.take(Layout.WIDE_BYTES);
         long low = (long) BIG_LONG.get(in.bytes, at + Long.BYTES);
         return low + mix((long) BIG_LONG.get(in.bytes, at) - (low >> (Long.SIZE - 1)));
+    }
+
+    private long mixLastBytes(int length) {
+        int end = in.position();
+        int at = end - length;
+        long hash = length;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+            hash = mix(hash + LittleEndian.getLong(in.bytes, at));
+        }
+        long rest = 0;
+        for (; at < end; at++) {
+            rest = rest << Byte.SIZE | Byte.toUnsignedLong(in.bytes[at]);
+        }
+        return mix(hash + rest);
     }
 
     /** SplitMix64's finalizer, which takes 0 to 0. */

@@ -36,8 +36,10 @@ class BatchDigestTest {
     /** Logs and snapshots hold these numbers, so they must never change. */
     @Test
     void theHashesAreFixed() {
-        assertThat(digest(rows(FULL, BARE)))
+        assertThat(BatchDigest.beforeLevel4(SCHEMA, BatchCodec.encode(rows(FULL, BARE))))
                 .isEqualTo(new BatchDigest(9099885132800398587L, -5363840226333747973L, 9203586707365036032L));
+        assertThat(digest(rows(FULL, BARE)))
+                .isEqualTo(new BatchDigest(9099885131955119244L, -5363840227179027316L, 9203586707365036032L));
     }
 
     @Test

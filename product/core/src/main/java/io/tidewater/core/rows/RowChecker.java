@@ -17,6 +17,9 @@ import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.KnownTablet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an append into a record whose rows can never fail a merge (rule R2). Thread-safe. */
@@ -36,8 +39,10 @@ public final class RowChecker {
     private static final int MOST_BYTES_ON_LOOP = 64 << 10;
 
     private final RowDecoder decoder;
+    private final IntSupplier level;
 
-    public RowChecker(RowDecoder decoder) {
+    public RowChecker(RowDecoder decoder, IntSupplier level) {
+        this.level = level;
         this.decoder = decoder;
     }
 
@@ -105,6 +110,20 @@ public final class RowChecker {
             }
         }
         return checkInFull(call, tableSchemas);
+    }
+
+    /** The record with the digest that its first copy would have on the other side of the rise to level 4, if that differs. */
+    public static Optional<LogRecord.Append> withOtherDigest(LogRecord.Append checked, List<Schema> tableSchemas) {
+        return IntStream.of(3, 4)
+                .filter(_ -> checked.rows() > 0)
+                .mapToObj(level -> digestOf(tableSchemas.get(checked.schemaId()), checked.batch(), level))
+                .filter(digest -> !digest.equals(checked.digest()))
+                .findFirst()
+                .map(checked::withDigest);
+    }
+
+    private static SavedDigest digestOf(Schema schema, byte[] batch, int level) {
+        return SavedDigest.of(level < 4 ? BatchDigest.beforeLevel4(schema, batch) : BatchDigest.of(schema, batch));
     }
 
     private static boolean goesByNames(Call.Append call) {
@@ -179,7 +198,7 @@ public final class RowChecker {
                 call.cursor(),
                 rows,
                 batch,
-                rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)),
+                rows == 0 ? null : digestOf(schema, batch, level.getAsInt()),
                 call.purpose() == Call.Append.Purpose.COMMIT,
                 null);
     }

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
 final class StreamCalls {
+    private static final Set<ErrorCode> OTHER_ROWS =
+            Set.of(ErrorCode.OFFSET_OVERLAP, ErrorCode.KEY_REUSED, ErrorCode.COMMIT_CONFLICT);
+
     private final ShardContext context;
     private final Lookup lookup;
     private final RowChecker checker;
@@ -65,7 +68,7 @@ final class StreamCalls {
             Admission admission) {
         this.context = context;
         this.lookup = lookup;
-        this.checker = new RowChecker(context.env().decoder());
+        this.checker = new RowChecker(context.env().decoder(), context.env().level()::current);
         this.decodeQueue = leases.decoding();
         this.schemas = new SchemaFeed(context.manifest(), leases.schemas());
         this.admission = admission;
@@ -210,7 +213,7 @@ final class StreamCalls {
         List<Schema> known = tablet.definition().schemas();
         OptionalInt first = known.size() == 1 || call.format() == RowFormat.NATIVE || call.schemaId() < 0
                 ? OptionalInt.empty()
-                : tablet.schemaOfFirstCopy(call);
+                : tablet.schemaOfFirstCopy(call, context.manifest().recentBatches());
         if (first.isPresent() && first.getAsInt() != RowChecker.schemaIdFor(call, known)) {
             reply.follow(appendSlowly(call, tablet, () -> checkAsRepeat(call, known, first.getAsInt())));
             return;
@@ -266,10 +269,22 @@ final class StreamCalls {
 
     private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
         admission.decoded(call, sent);
+        submit(call, sent, tablet, reply, true);
+    }
+
+    private void submit(
+            Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply, boolean firstDigest) {
         if (call.purpose() == Call.Append.Purpose.PART) {
-            reply.follow(stager.stage(sent, tablet)
-                    .thenApply(outcome ->
-                            outcome instanceof Outcome.Done done ? appended(sent, done) : Replies.of(outcome)));
+            reply.after(stager.stage(sent, tablet), outcome -> answer(call, sent, tablet, reply, firstDigest, outcome));
+            return;
+        }
+        if (sent.rows() == 0
+                && call.purpose() == null
+                && tablet.streams().mayMoveCursorBack(sent, context.manifest().recentBatches())) {
+            reply.succeed(Reply.Failure.of(
+                    ErrorCode.COMMIT_FORGOTTEN,
+                    "this cursor was saved before, and another has been since with the same offset and sequence, which stays."
+                            + " Give each batch without rows a higher sequence"));
             return;
         }
         boolean posted = call.purpose() == Call.Append.Purpose.POST;
@@ -293,16 +308,14 @@ final class StreamCalls {
         batches.submit(record, tablet, new Completion<>() {
             @Override
             public void succeed(Outcome outcome) {
-                if (outcome instanceof Outcome.Done done) {
+                if (outcome instanceof Outcome.Done) {
                     context.counters().increment(Counters.Count.APPENDS);
                     if (posted) {
                         keys.watch(tablet);
                     }
                     mergeTrigger.checkSize(tablet);
-                    reply.succeed(appended(record, done));
-                } else {
-                    reply.succeed(Replies.of(outcome));
                 }
+                answer(call, sent, tablet, reply, firstDigest, outcome);
             }
 
             @Override
@@ -316,8 +329,31 @@ final class StreamCalls {
         return context.env().level().current() >= 4 ? commit.withRowsCounted() : commit;
     }
 
-    private static Reply appended(LogRecord.Append record, Outcome.Done done) {
-        return new Reply.Appended(record.offset() + record.rows(), done.unverified() ? true : null);
+    /** A stored digest does not say at which level it was made, so rows count as others only once both kinds have differed. */
+    private void answer(
+            Call.Append call,
+            LogRecord.Append sent,
+            Tablet tablet,
+            Completion<Reply> reply,
+            boolean firstDigest,
+            Outcome outcome) {
+        if (outcome instanceof Outcome.Done done) {
+            reply.succeed(new Reply.Appended(endOf(call, sent), done.unverified() ? true : null));
+        } else if (firstDigest && outcome instanceof Outcome.Refused refused && OTHER_ROWS.contains(refused.code())) {
+            List<Schema> known = tablet.definition().schemas();
+            reply.after(
+                    context.env().offload(() -> RowChecker.withOtherDigest(sent, known)),
+                    again -> again.ifPresentOrElse(
+                            other -> submit(call, other, tablet, reply, false),
+                            () -> reply.succeed(Replies.of(outcome))));
+        } else {
+            reply.succeed(Replies.of(outcome));
+        }
+    }
+
+    /** A post's offset is its date. */
+    private static long endOf(Call.Append call, LogRecord.Append sent) {
+        return (call.purpose() == Call.Append.Purpose.POST ? 0 : sent.offset()) + sent.rows();
     }
 
     /** A repeat gets the same reply as a new batch, so only the manifest knows what was stored. */

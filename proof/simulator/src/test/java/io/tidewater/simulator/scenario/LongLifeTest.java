@@ -87,16 +87,26 @@ class LongLifeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "On a connection, nothing tells this writer from a library that repeats a batch",
-            withExceptions = MultipleFailuresError.class)
-    void otherRowsInPlaceOfAnEarlierBatchAreRefused() {
+    void otherRowsInPlaceOfARecentBatchAreRefused() {
         Client.Writer writer = story.open("job");
         for (int batch = 0; batch < 3; batch++) {
             story.await(writer.append(5));
         }
 
-        Reply reply = sendAt(5, "job", 64);
+        assertThat(sendAt(5, "job", 6400)).hasFieldOrPropertyWithValue("code", ErrorCode.OFFSET_OVERLAP);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "On a connection, nothing tells this writer from a library that repeats a batch",
+            withExceptions = MultipleFailuresError.class)
+    void otherRowsFromTheMiddleOfAnEarlierBatchAreRefused() {
+        Client.Writer writer = story.open("job");
+        for (int batch = 0; batch < 3; batch++) {
+            story.await(writer.append(5));
+        }
+
+        Reply reply = sendAt(3, "job", 6400);
 
         assertSoftly(fault -> fault.assertThat(reply).isInstanceOf(Reply.Failure.class));
     }

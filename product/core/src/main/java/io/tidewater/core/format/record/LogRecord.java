@@ -193,7 +193,10 @@ public sealed interface LogRecord {
 
         /** See {@link SavedDigest#counting}. */
         public Append withRowsCounted() {
-            SavedDigest counted = digest == null ? null : digest.counting(rows);
+            return digest == null ? this : withDigest(digest.counting(rows));
+        }
+
+        public Append withDigest(SavedDigest other) {
             return new Append(
                     tablet,
                     stream,
@@ -204,7 +207,7 @@ public sealed interface LogRecord {
                     cursor,
                     rows,
                     batch,
-                    counted,
+                    other,
                     commit,
                     keyUntilMillis);
         }

@@ -780,6 +780,10 @@ public final class Manifest implements LogState {
         return ledger;
     }
 
+    public RecentBatches recentBatches() {
+        return recent;
+    }
+
     /** About how much memory its tablets, schemas, writers and tombstones take. Rows are counted by {@link #holdings}. */
     public long stateBytes() {
         return (long) TABLET_BYTES * tablets.size()

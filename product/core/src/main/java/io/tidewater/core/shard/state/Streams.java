@@ -253,17 +253,31 @@ public final class Streams {
     }
 
     /** If this batch lies at used offsets, the schema of the stored batch that it can best be compared with. */
-    OptionalInt schemaOfFirstCopy(String stream, long offset) {
+    OptionalInt schemaOfFirstCopy(String stream, long offset, RecentBatches recent) {
         LiveStream live = appendedTo(stream);
         if (live == null || offset >= live.nextOffset()) {
             return OptionalInt.empty();
         }
-        FirstRow first = live.entry().firstRow();
+        FirstRow first = rowAt(live, offset, recent);
         LastBatch last = live.entry().lastBatch();
-        if (offset == 0 && first != null) {
+        if (first != null) {
             return OptionalInt.of(first.schemaId());
         }
         return last == null ? OptionalInt.empty() : OptionalInt.of(last.schemaId());
+    }
+
+    private static @Nullable FirstRow rowAt(LiveStream stream, long offset, RecentBatches recent) {
+        return offset == 0 ? stream.entry().firstRow() : recent.rowAt(stream, offset);
+    }
+
+    /** Whether a client's batch without rows has been stored, and another with the same offset and sequence has replaced its cursor. */
+    public boolean mayMoveCursorBack(LogRecord.Append sent, RecentBatches recent) {
+        LiveStream stream = appendedTo(sent.stream());
+        return stream != null
+                && stream.savedAt().equals(new Place(sent.offset(), sent.sequence()))
+                && !hasCursorOf(sent, stream.entry())
+                && stream.token() == counterOf(sent.stream(), sent.token())
+                && recent.include(stream, sent.withToken(stream.token()));
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
@@ -312,7 +326,9 @@ public final class Streams {
     private static Verdict repeated(
             LogRecord.Append append, LiveStream stream, FormerSchemas schemas, RecentBatches recent) {
         StreamEntry entry = stream.entry();
-        Likeness likeness = recent.include(stream, append) ? Likeness.SAME : likenessOf(append, entry, schemas);
+        Likeness likeness = recent.include(stream, append)
+                ? Likeness.SAME
+                : likenessOf(append, entry, rowAt(stream, append.offset(), recent), schemas);
         if (likeness == Likeness.UNKNOWN && append.offset() < stream.openedAt) {
             return new Refused(refuse(
                     ErrorCode.COMMIT_FORGOTTEN,
@@ -335,7 +351,8 @@ public final class Streams {
     }
 
     /** A repeat may be cut or joined differently, so only hashes that cover the very same offsets are compared. */
-    private static Likeness likenessOf(LogRecord.Append append, StreamEntry entry, FormerSchemas schemas) {
+    private static Likeness likenessOf(
+            LogRecord.Append append, StreamEntry entry, @Nullable FirstRow first, FormerSchemas schemas) {
         SavedDigest digest = append.digest();
         Map<Range, Long> sent = digest == null ? Map.of() : hashesOf(digest, append.offset(), append.rows());
         var compared = new HashMap<Range, Likeness>();
@@ -345,9 +362,8 @@ public final class Streams {
                 compared.put(range, schemas.compare(append.schemaId(), own, schemaId, hash));
             }
         });
-        FirstRow first = entry.firstRow();
         if (first != null) {
-            compare.accept(Map.of(new Range(0, 1), first.hash()), first.schemaId());
+            compare.accept(Map.of(new Range(append.offset(), 1), first.hash()), first.schemaId());
         }
         LastBatch last = entry.lastBatch();
         if (last != null) {

@@ -200,9 +200,9 @@ public final class Tablet {
     }
 
     /** If the append's place is taken, the schema in which it can be compared with what is there. A post's own node sees to that. */
-    public OptionalInt schemaOfFirstCopy(Call.Append append) {
+    public OptionalInt schemaOfFirstCopy(Call.Append append, RecentBatches recent) {
         return switch (append.purpose()) {
-            case null -> streams.schemaOfFirstCopy(append.stream(), append.offset());
+            case null -> streams.schemaOfFirstCopy(append.stream(), append.offset(), recent);
             case COMMIT -> transactions.schemaOfFirstCopy(append);
             case PART -> staged.schemaOfFirstCopy(append.stream(), (int) append.sequence());
             case POST -> OptionalInt.empty();
