@@ -240,10 +240,7 @@ def test_a_column_is_dropped_and_added_again_while_few_rows_await_a_checkpoint(
     assert clicks.stored() == list(range(COUNT))
 
 
-FORGETS_NAMES = pytest.mark.xfail(strict=True, raises=JobFailed, reason="after a failover, a job is a new writer")
-
-
-@pytest.mark.parametrize("fails_over", [False, pytest.param(True, marks=FORGETS_NAMES)])
+@pytest.mark.parametrize("fails_over", [False, True])
 def test_a_running_job_carries_on_through_a_rename(
     flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, fails_over: bool
 ) -> None:
@@ -284,11 +281,6 @@ def test_a_running_job_sees_a_widening_that_follows_a_drop(
     assert clicks.stored() == [*range(COUNT - 1), 2**40]
 
 
-class RowMadeTwice(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=RowMadeTwice, reason="each of a subtask's two writers calls the function")
 def test_a_row_that_needs_the_newest_schema_is_made_once(
     flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:
@@ -306,8 +298,7 @@ def test_a_row_that_needs_the_newest_schema_is_made_once(
 
     *others, last = clicks.stored()
     assert others == list(range(COUNT - 1))
-    if last != 2**40:
-        raise RowMadeTwice(last)
+    assert last == 2**40
 
 
 def test_a_job_that_the_last_release_submitted_runs_on_this_ones_jar(

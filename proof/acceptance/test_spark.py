@@ -18,7 +18,6 @@ import pyarrow as pa
 import pytest
 import tidewater
 from pyspark import TaskContext
-from pyspark.errors import StreamingQueryException
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
 
 from conftest import running
@@ -375,7 +374,6 @@ def test_a_running_query_sees_a_widening_that_follows_a_drop(
     assert ids_of(client, "web.widened") == [0, 2**40]
 
 
-@pytest.mark.xfail(strict=True, raises=StreamingQueryException, reason="no one schema has both old and new columns")
 @pytest.mark.parametrize("trouble", ["readded", "widened", "filtered"])
 def test_a_query_with_a_former_name_carries_on_through_more(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, trouble: str
@@ -410,6 +408,9 @@ def test_a_query_with_a_former_name_carries_on_through_more(
         store(2**40 if trouble == "widened" else 1)
     finally:
         query.stop()
+
+    ids = {"readded": [0, 1], "widened": [0, 2**40], "filtered": [1]}[trouble]
+    assert [(row["id"], row["url"]) for row in rows_of(client, table)] == [(each, "/") for each in ids]
 
 
 def test_a_continuous_trigger_is_refused(spark: SparkSession, secured: SecuredCluster, tmp_path: Path) -> None:

@@ -1,22 +1,21 @@
 package io.tidewater.engine;
 
 import io.tidewater.api.table.TableDefinition;
-import org.jspecify.annotations.Nullable;
+import io.tidewater.client.stream.FormerNames;
+import java.io.Serializable;
 
-/** Lets a job that opens a writer for each checkpoint or epoch carry on through renames and drops, as one open writer does. */
-public final class OpenNames {
-    private @Nullable TableDefinition last;
+/** The schema that a table had when a job began. The job may use its names and all later ones, through renames and drops. */
+public record OpenNames(String tableId, int schemaId) implements Serializable {
+    public static OpenNames of(TableDefinition table) {
+        return new OpenNames(table.id(), table.schemaId());
+    }
 
-    /** Ends with the schema to write in. That is the newest if the rows need no former name, or one has passed to another column. */
-    public TableDefinition view(TableDefinition now, Rows.Factory<?> rows) {
-        TableDefinition before = last;
-        last = before != null
-                        && before.id().equals(now.id())
-                        && before.schemaId() <= now.schemaId()
-                        && now.history().movedName(before.schemaId()).isEmpty()
-                        && !rows.fits(now.schema())
-                ? now.upTo(now.history().lastWithNamesOf(before.schemaId()))
-                : now;
-        return last;
+    /** These, unless the table has been made again or has lost that schema. */
+    public OpenNames keptIn(TableDefinition now) {
+        return now.id().equals(tableId) && schemaId <= now.schemaId() ? this : of(now);
+    }
+
+    public FormerNames in(TableDefinition now) {
+        return new FormerNames(now.schemas().subList(keptIn(now).schemaId, now.schemaId() + 1));
     }
 }

@@ -29,11 +29,14 @@ public final class TaskWriter<R> implements AutoCloseable {
     private boolean staging;
 
     /** Fails if the rows' columns do not fit the table, once it has gained those that it may. */
-    public TaskWriter(Tidewater client, TableDefinition table, Rows.Factory<R> factory) {
+    public TaskWriter(Tidewater client, TableDefinition table, OpenNames names, Rows.Factory<R> factory) {
         this.client = client;
         PartWriter writer = client.async().transactions().stage(table);
         this.part = writer;
-        this.rows = factory.open(writer.schema(), columns -> client.await(writer.bringColumns(columns)));
+        this.rows = factory.open(names.in(table), columns -> {
+            client.await(writer.bringColumns(columns));
+            return names.in(writer.table());
+        });
     }
 
     /** With the columns that it has gained for these rows. */
@@ -43,17 +46,6 @@ public final class TaskWriter<R> implements AutoCloseable {
 
     public void write(R row) {
         rows.add(row);
-        stageIfFull();
-    }
-
-    /** See {@link Rows#offer}. */
-    public boolean offer(R row) {
-        boolean taken = rows.offer(row);
-        stageIfFull();
-        return taken;
-    }
-
-    private void stageIfFull() {
         if (++count % ROWS_BETWEEN_WEIGHINGS == 0 && rows.builder().sizeBytes() >= BATCH_BYTES) {
             stageGathered();
         }

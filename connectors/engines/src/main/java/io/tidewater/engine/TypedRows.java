@@ -10,13 +10,13 @@ import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.client.stream.FormerNames;
 import io.tidewater.engine.Input.Copier;
 import io.tidewater.engine.Input.Getter;
 import io.tidewater.engine.Input.Holders;
 import io.tidewater.engine.Input.Member;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Rows whose types the engine states. Names and types are matched to the table's once, before the first row. */
 public final class TypedRows<H> implements Rows<H> {
@@ -34,25 +34,39 @@ public final class TypedRows<H> implements Rows<H> {
     }
 
     public static <H> Factory<H> factory(Holders<H> holders, List<Member<H>> columns) {
-        return new Factory<>() {
-            @Override
-            public Rows<H> open(Schema schema, UnaryOperator<Schema> bring) {
-                var found = new NewColumns(schema);
-                found.declare(Input.typeOf(columns));
-                return new TypedRows<>(
-                        holders, columns, found.result().map(bring).orElse(schema));
-            }
-
-            @Override
-            public boolean fits(Schema schema) {
-                try {
-                    var unused = new TypedRows<>(holders, columns, schema);
-                    return true;
-                } catch (BadRowException misfit) {
-                    return false;
-                }
-            }
+        return (names, bring) -> {
+            var found = new NewColumns(names.schema());
+            found.declare(Input.typeOf(renamed(columns, names.top(), names)));
+            FormerNames latest = found.result().map(bring).orElse(names);
+            return new TypedRows<>(holders, renamed(columns, latest.top(), latest), latest.schema());
         };
+    }
+
+    private static <H> List<Member<H>> renamed(List<Member<H>> members, Field parent, FormerNames names) {
+        return names.isEmpty()
+                ? members
+                : members.stream()
+                        .filter(member -> !names.wasDropped(parent, member.name()))
+                        .map(member -> names.find(parent, member.name())
+                                .map(field -> new Member<>(
+                                        field.name(), member.position(), renamed(member.input(), field, names)))
+                                .orElse(member))
+                        .toList();
+    }
+
+    private static <H> Input<H> renamed(Input<H> input, Field field, FormerNames names) {
+        if (input instanceof Input.Struct<H> struct && field.type() instanceof Type.Struct) {
+            return new Input.Struct<>(renamed(struct.members(), field, names), struct.struct());
+        } else if (input instanceof Input.ListOf<H> list && field.type() instanceof Type.ListOf type) {
+            return new Input.ListOf<>(renamed(list.element(), type.element(), names), list.elements());
+        } else if (input instanceof Input.MapOf<H> map && field.type() instanceof Type.MapOf type) {
+            return new Input.MapOf<>(
+                    renamed(map.key(), type.key(), names),
+                    renamed(map.value(), type.value(), names),
+                    map.keys(),
+                    map.values());
+        }
+        return input;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidewater.flink;
 
+import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.TaskOutput;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.apache.flink.core.memory.DataOutputView;
 record Codec<T>(Encoder<T> encoder, Decoder<T> decoder) implements SimpleVersionedSerializer<T> {
     static final Codec<TaskOutput> OUTPUT = new Codec<>(Codec::writeOutput, Codec::readOutput);
     static final Codec<Commit> COMMIT = new Codec<>(Codec::writeCommit, Codec::readCommit);
+    static final Codec<Subtask.State> STATE = new Codec<>(Codec::writeState, Codec::readState);
 
     private static final int VERSION = 1;
 
@@ -67,6 +69,16 @@ record Codec<T>(Encoder<T> encoder, Decoder<T> decoder) implements SimpleVersion
         byte[] rows = new byte[in.readInt()];
         in.readFully(rows);
         return new TaskOutput.Carried(tableId, schemaId, doubles, rows);
+    }
+
+    private static void writeState(Subtask.State state, DataOutputView out) throws IOException {
+        out.writeUTF(state.job());
+        out.writeUTF(state.names().tableId());
+        out.writeInt(state.names().schemaId());
+    }
+
+    private static Subtask.State readState(DataInputView in) throws IOException {
+        return new Subtask.State(in.readUTF(), new OpenNames(in.readUTF(), in.readInt()));
     }
 
     private static void writeCommit(Commit commit, DataOutputView out) throws IOException {

@@ -7,43 +7,56 @@ import io.tidewater.engine.Rows;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
 import io.tidewater.engine.TaskWriter;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
+import org.jspecify.annotations.Nullable;
 
-/** One parallel writer. It keeps nothing in checkpoints, so there may be any number of them after a restart. */
-final class Subtask<T> implements CommittingSinkWriter<T, TaskOutput> {
+/** One parallel writer. It keeps no rows in checkpoints, so there may be any number of them after a restart. */
+final class Subtask<T> implements CommittingSinkWriter<T, TaskOutput>, StatefulSinkWriter<T, Subtask.State> {
+    /** Names last through a job's failovers. Another job that is restored from it is a new writer. */
+    record State(String job, OpenNames names) {}
+
     private final Tidewater client;
     private final String table;
     private final Rows.Factory<? super T> rows;
     private final int subtasks;
-    private final OpenNames names = new OpenNames();
+    private final String job;
+    private @Nullable OpenNames names;
+    private @Nullable TaskWriter<? super T> writer;
 
-    /** One in the job's names. If those are former ones, a second takes the rows that need the table's newest columns. */
-    private final List<TaskWriter<? super T>> writers = new ArrayList<>();
-
-    Subtask(Target target, Rows.Factory<? super T> rows, int subtasks) {
+    Subtask(Target target, Rows.Factory<? super T> rows, int subtasks, String job, Collection<State> saved) {
         this.client = target.connect();
         this.table = target.table();
         this.rows = rows;
         this.subtasks = subtasks;
+        this.job = job;
+        this.names = saved.stream()
+                .filter(state -> state.job().equals(job))
+                .map(State::names)
+                .min(Comparator.comparingInt(OpenNames::schemaId))
+                .orElse(null);
     }
 
     /** It looks at the table again at each checkpoint's first row. */
     @Override
     public void write(T row, Context context) {
-        if (writers.isEmpty()) {
+        if (writer == null) {
             TableDefinition newest = client.describeTable(table);
-            TableDefinition own = names.view(newest, rows);
-            writers.add(new TaskWriter<>(client, own, rows));
-            if (own.schemaId() != newest.schemaId() && !rows.fits(own.schema())) {
-                writers.add(new TaskWriter<>(client, newest, rows));
-            }
+            names = names == null ? OpenNames.of(newest) : names.keptIn(newest);
+            writer = new TaskWriter<>(client, newest, names, rows);
         }
-        if (writers.size() == 1 || !(writers.get(0).offer(row) || writers.get(1).offer(row))) {
-            writers.get(0).write(row);
+        writer.write(row);
+    }
+
+    @Override
+    public List<State> snapshotState(long checkpoint) {
+        if (names == null) {
+            names = OpenNames.of(client.describeTable(table));
         }
+        return List.of(new State(job, names));
     }
 
     /** Flink calls {@link #prepareCommit} next. */
@@ -52,16 +65,16 @@ final class Subtask<T> implements CommittingSinkWriter<T, TaskOutput> {
 
     @Override
     public Collection<TaskOutput> prepareCommit() {
-        List<TaskOutput> outputs = writers.stream()
-                .map(writer -> writer.finish(subtasks * writers.size()))
-                .toList();
-        writers.clear();
+        List<TaskOutput> outputs = writer == null ? List.of() : List.of(writer.finish(subtasks));
+        writer = null;
         return outputs;
     }
 
     @Override
     public void close() {
-        writers.forEach(TaskWriter::close);
+        if (writer != null) {
+            writer.close();
+        }
         client.close();
     }
 }

@@ -1,7 +1,8 @@
 package io.tidewater.flink;
 
-import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.client.stream.FormerNames;
 import io.tidewater.client.stream.NamedRows;
 import io.tidewater.engine.Rows;
 import io.tidewater.engine.Target;
@@ -9,16 +10,20 @@ import io.tidewater.engine.TaskOutput;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
+import org.apache.flink.api.connector.sink2.SupportsWriterState;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
@@ -48,7 +53,10 @@ import org.apache.flink.util.function.SerializableSupplier;
  * }</pre>
  */
 public final class TidewaterSink<T>
-        implements Sink<T>, SupportsCommitter<Commit>, SupportsPreCommitTopology<TaskOutput, Commit> {
+        implements Sink<T>,
+                SupportsWriterState<T, Subtask.State>,
+                SupportsCommitter<Commit>,
+                SupportsPreCommitTopology<TaskOutput, Commit> {
     static final String ALLOW_REWIND = "allow-rewind";
 
     private static final long serialVersionUID = 1;
@@ -80,26 +88,38 @@ public final class TidewaterSink<T>
 
     /** {@code toRow} gives a record's values by column name, as the Java client takes them. */
     public static <T> TidewaterSink<T> of(Map<String, String> options, SerializableFunction<T, Map<String, ?>> toRow) {
-        return new TidewaterSink<T>(
-                options, () -> (schema, bring) -> new ByName<>(new NamedRows(List.of(), schema, bring), toRow), true);
+        return new TidewaterSink<T>(options, () -> (names, bring) -> new ByName<>(names, bring, toRow), true);
     }
 
-    private record ByName<T>(NamedRows rows, SerializableFunction<T, Map<String, ?>> toRow) implements Rows<T> {
-        @Override
-        public void add(T record) {
-            rows.add(toRow.apply(record)).ifPresent(bad -> {
-                throw bad.atRow(-1);
+    private static final class ByName<T> implements Rows<T> {
+        private final SerializableFunction<T, Map<String, ?>> toRow;
+        private final NamedRows rows;
+        private FormerNames names;
+
+        ByName(FormerNames first, Function<Schema, FormerNames> bring, SerializableFunction<T, Map<String, ?>> toRow) {
+            this.toRow = toRow;
+            names = first;
+            rows = new NamedRows(List.of(), first.schema(), columns -> {
+                names = bring.apply(columns);
+                return names.schema();
             });
         }
 
         @Override
-        public boolean offer(T record) {
-            try {
-                builder().addRow(toRow.apply(record));
-                return true;
-            } catch (BadRowException misfit) {
-                return false;
-            }
+        public void add(T record) {
+            addRow(toRow.apply(record));
+        }
+
+        private void addRow(Map<String, ?> row) {
+            FormerNames used = names;
+            rows.add(used.isEmpty() ? row : used.rename(row, (type, value) -> value))
+                    .ifPresent(bad -> {
+                        if (used.equals(names)) {
+                            throw bad.atRow(-1);
+                        }
+                        // Bringing a column has also shown a rename.
+                        addRow(row);
+                    });
         }
 
         @Override
@@ -110,7 +130,20 @@ public final class TidewaterSink<T>
 
     @Override
     public SinkWriter<T> createWriter(WriterInitContext context) {
-        return new Subtask<>(target, rows.get(), context.getTaskInfo().getNumberOfParallelSubtasks());
+        return restoreWriter(context, List.of());
+    }
+
+    @Override
+    public StatefulSinkWriter<T, Subtask.State> restoreWriter(
+            WriterInitContext context, Collection<Subtask.State> saved) {
+        String job = (graphs.isEmpty() ? "" : graphs.get(graphs.size() - 1)) + "-"
+                + context.getJobInfo().getJobId();
+        return new Subtask<>(target, rows.get(), context.getTaskInfo().getNumberOfParallelSubtasks(), job, saved);
+    }
+
+    @Override
+    public SimpleVersionedSerializer<Subtask.State> getWriterStateSerializer() {
+        return Codec.STATE;
     }
 
     /**

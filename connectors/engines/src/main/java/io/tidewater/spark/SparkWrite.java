@@ -1,12 +1,12 @@
 package io.tidewater.spark;
 
-import io.tidewater.api.filter.Filter;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskWriter;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
@@ -16,7 +16,11 @@ import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 
 /** One write, or one epoch of a query, while the driver plans it. What cannot succeed is refused here, before any task runs. */
 record SparkWrite(
-        Target target, OpenNames names, LogicalWriteInfo info, Map<String, String> options, boolean overwrites)
+        Target target,
+        AtomicReference<OpenNames> names,
+        LogicalWriteInfo info,
+        Map<String, String> options,
+        boolean overwrites)
         implements SupportsTruncate, Write {
     static final String ONCE = "once";
     static final String REPLACE = "replace";
@@ -40,15 +44,14 @@ record SparkWrite(
     }
 
     private Columns matchColumns() {
-        var rows = SparkRows.of(info.schema());
-        try (Tidewater client = target.connect();
-                var writer = new TaskWriter<>(client, names.view(client.describeTable(target.table()), rows), rows)) {
-            TableDefinition table = writer.table();
-            String replace = options.get(REPLACE);
-            if (replace != null) {
-                var unused = Filter.parse(replace, table.schema());
+        try (Tidewater client = target.connect()) {
+            TableDefinition newest = client.describeTable(target.table());
+            OpenNames own = names.updateAndGet(first -> first == null ? OpenNames.of(newest) : first.keptIn(newest));
+            try (var writer = new TaskWriter<>(client, newest, own, SparkRows.of(info.schema()))) {
+                var columns = new Columns(info.schema(), own, writer.table().schemaId());
+                var unused = columns.checked(options.get(REPLACE), writer.table());
+                return columns;
             }
-            return new Columns(info.schema(), table.id(), table.schemaId());
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.spark.sql.connector.catalog.SessionConfigSupport;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.Table;
@@ -58,11 +59,12 @@ public final class TidewaterFormat implements DataSourceRegister, SessionConfigS
         Target target = Target.of(own, List.of(SparkWrite.ONCE, SparkWrite.REPLACE, EpochCommits.ACCEPT_EPOCH));
         // Spark prints what holds these in its plans and errors.
         options.remove("token");
-        return new Destination(target, new OpenNames(), schema, options);
+        return new Destination(target, new AtomicReference<>(), schema, options);
     }
 
     /** It shows Spark the frame's own columns, and matches them to the table's itself. */
-    private record Destination(Target target, OpenNames names, StructType frame, Map<String, String> options)
+    private record Destination(
+            Target target, AtomicReference<OpenNames> names, StructType frame, Map<String, String> options)
             implements SupportsWrite {
         @Override
         public String name() {

@@ -73,6 +73,11 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
         if (!table.id().equals(old.table().id())) {
             throw new TidewaterException(ErrorCode.NO_SUCH_TABLE, "table " + table.name() + " was dropped");
         }
+        if (table.schemaId() < old.table().schemaId()
+                || !table.schemas().get(old.table().schemaId()).equals(old.schema())) {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT, "an accepted loss has undone columns of " + table.name());
+        }
         if (table.schemaId() == old.table().schemaId()) {
             return CompletableFuture.completedFuture(old);
         }

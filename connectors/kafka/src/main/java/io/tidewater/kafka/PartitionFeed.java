@@ -183,6 +183,10 @@ final class PartitionFeed {
         return firstUnsent != null;
     }
 
+    void lookAtTables() {
+        unsent.forEach(TableFeed::lookAtTable);
+    }
+
     void send() {
         if (firstUnsent != null && !outOfOrder) {
             deadLetters.awaitWritten();

@@ -236,6 +236,7 @@ final class Sink implements AutoCloseable {
     /** A topic that has the same id before its records are fetched and after is the one that they came from. */
     private void send(Collection<TopicPartition> partitions) {
         checkTopics(partitions);
+        onEach(partitions, PartitionFeed::lookAtTables);
         onEach(partitions, PartitionFeed::send);
     }
 

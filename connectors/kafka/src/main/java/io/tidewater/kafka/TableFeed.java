@@ -30,6 +30,7 @@ final class TableFeed {
     private StreamWriter writer;
     private @Nullable CompletableFuture<StreamWriter> refitting;
     private Fitting fitting;
+    private int fittedSchemaId;
     private RowBatchBuilder builder;
     private long builderBytes;
     private Cursor taken;
@@ -40,6 +41,7 @@ final class TableFeed {
         this.destination = destination;
         this.deadLetters = deadLetters;
         fitting = new Fitting(writer.table().schemas());
+        fittedSchemaId = writer.table().schemaId();
         builder = RowBatch.builder(writer.schema());
         taken = stored();
         cutAt = taken;
@@ -112,13 +114,14 @@ final class TableFeed {
         if (refitting != null) {
             writer = Waits.await(refitting, "Tidewater");
             refitting = null;
-            Fitting earlier = fitting;
-            if (!writer.schema().equals(builder.schema())) {
+            if (writer.table().schemaId() != fittedSchemaId) {
+                var newest = new Fitting(writer.table().schemas());
+                fitting.confirmNames(newest);
                 cut(builder.build());
-                fitting = new Fitting(writer.table().schemas());
+                fitting = newest;
+                fittedSchemaId = writer.table().schemaId();
                 builder = RowBatch.builder(writer.schema());
             }
-            earlier.confirmFormerNames(fitting);
         }
     }
 
@@ -130,12 +133,15 @@ final class TableFeed {
         builderBytes = 0;
     }
 
-    /** The future completes once every row so far is stored. */
-    CompletableFuture<Long> send() {
-        // No node sees a former name, so none would refuse these rows if a new column had taken it.
-        if (refitting == null && fitting.hasMetFormerNames()) {
+    /** It comes before {@link #send}. A node goes by ids, so it would take rows whose names have passed to other columns. */
+    void lookAtTable() {
+        if (refitting == null) {
             refitting = destination.refit(writer, List.of());
         }
+    }
+
+    /** The future completes once every row so far is stored. */
+    CompletableFuture<Long> send() {
         finishRefit();
         cut(builder.build());
         while (!unsent.isEmpty()) {

@@ -482,7 +482,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the task has not seen the rename", withExceptions = MultipleFailuresError.class)
     void aNameGoesToTheColumnThatTakesItThoughTheRenameCameWhileTheTaskRan() {
         client.createTable(table, "id long, price long");
         topic.write(Map.of("id", 0, "price", 4));
@@ -494,9 +493,9 @@ class SinkTest {
         worker.catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(2));
-        assertSoftly(fault -> fault.assertThat(client.scan(table).readAll().rows())
+        assertThat(client.scan(table).readAll().rows())
                 .map(row -> row.get("id") + " " + row.get("price"))
-                .containsExactlyInAnyOrder("0 null", "1 5"));
+                .containsExactlyInAnyOrder("0 null", "1 5");
     }
 
     @Test
@@ -519,7 +518,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nested bytes are compared by identity", withExceptions = MultipleFailuresError.class)
     void oneStructWithBytesMayComeUnderBothNamesOfARenamedColumn() {
         client.createTable(table, "id long, a struct<hash binary>");
         client.renameColumn(table, "a", "b");
@@ -527,7 +525,7 @@ class SinkTest {
 
         worker(DEAD_LETTERS).catchUp();
 
-        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(1)));
+        assertThat(ids(table)).isEqualTo(upTo(1));
     }
 
     @Test
