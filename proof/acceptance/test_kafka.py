@@ -179,11 +179,6 @@ def test_the_recipe_through_kills_rebalances_a_reset_and_a_new_topic(
     wait_until(all_are_dead_letters, "the dead letters")
 
 
-class AbortedRecordStored(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=AbortedRecordStored, reason="a sink cannot set its consumer's isolation level")
 def test_an_aborted_record_is_left_out_by_default(secured: SecuredCluster, kafka: Kafka) -> None:
     shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)
     worker = kafka.start_worker("first")
@@ -208,5 +203,15 @@ def test_an_aborted_record_is_left_out_by_default(secured: SecuredCluster, kafka
 
         wait_until(lambda: clicks.stored(below=0) < clicks.stored(below=1), "the record after the aborted one")
 
-        if clicks.stored(below=0):
-            raise AbortedRecordStored
+        def ids_once_there(number: int) -> list[int]:
+            wait_until(lambda: number in client.scan("web.clicks").to_arrow()["id"].to_pylist(), f"record {number}")
+            return sorted(client.scan("web.clicks").to_arrow()["id"].to_pylist())
+
+        for first, commits in [(10, False), (20, True)]:
+            kafka.ask("begin", "clicks", json.dumps({"id": first}))
+            kafka.ask("send", "clicks", [(n, json.dumps({"id": first + 1 + n})) for n in (0, 1)])
+            assert first not in ids_once_there(first + 2), "another partition goes on meanwhile"
+            kafka.ask("end", "clicks", commits)
+            ids_once_there(first + 1)
+
+        assert ids_once_there(0) == [0, 11, 12, 20, 21, 22]

@@ -28,6 +28,7 @@ public final class Topics {
     private final Map<String, Object> settings;
     private final Admin admin;
     private KafkaProducer<String, String> producer;
+    private KafkaProducer<String, String> open;
 
     private Topics(String broker) {
         settings = Map.of(
@@ -55,6 +56,8 @@ public final class Topics {
                         case "commit" -> topics.commit(topic, words.get(2).get(0).asText(), words.get(2).get(1));
                         case "send" -> topics.send(topic, words.get(2));
                         case "abort" -> topics.abort(topic, words.get(2).asText());
+                        case "begin" -> topics.begin(topic, words.get(2).asText());
+                        case "end" -> topics.end(words.get(2).asBoolean());
                         case "dead-letters" -> topics.readDeadLetters(topic);
                         default -> throw new IllegalArgumentException(line);
                     };
@@ -95,6 +98,27 @@ public final class Topics {
                 Thread.sleep(50);
             }
         }
+        return null;
+    }
+
+    /** Leaves a record of partition 0 in an open transaction. */
+    private Object begin(String topic, String value) throws Exception {
+        var own = new HashMap<>(settings);
+        own.putAll(Map.of("transactional.id", "open", "transaction.timeout.ms", 600_000));
+        open = new KafkaProducer<>(own, new StringSerializer(), new StringSerializer());
+        open.initTransactions();
+        open.beginTransaction();
+        open.send(new ProducerRecord<>(topic, 0, "key", value)).get();
+        return null;
+    }
+
+    private Object end(boolean commits) {
+        if (commits) {
+            open.commitTransaction();
+        } else {
+            open.abortTransaction();
+        }
+        open.close();
         return null;
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import io.tidewater.kafka.Ledger.Origin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -11,20 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param reached is how far the sink had come when it chose to go back, until it gets there again, or else {@link Cursor#NONE}
  */
 record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reached) {
+    private static final String SIGN = "tidewater:";
+
     static Bookmark startOf(@Nullable Uuid topicId) {
-        return at(topicId, 0);
+        return at(topicId, Origin.CHOSEN, 0);
     }
 
     /** Nothing is known of the tables, so each one's cursor decides what it needs. */
-    static Bookmark at(@Nullable Uuid topicId, long offset) {
-        return new Bookmark(topicId, Place.at(offset), new Ledger(offset), Cursor.NONE);
+    static Bookmark at(@Nullable Uuid topicId, Origin origin, long offset) {
+        return new Bookmark(topicId, Place.at(offset), new Ledger(origin, offset), Cursor.NONE);
     }
 
     static Bookmark of(OffsetAndMetadata commit, String clusterId, Uuid topicId) {
         String[] words = commit.metadata().split(" ", -1);
         if (!words[0].startsWith(prefix(clusterId))) {
             // An operator has chosen the offset, or a mirror has brought it from a cluster where ids differ rightly.
-            return new Bookmark(topicId, Place.at(commit.offset()), new Ledger(0), Cursor.NONE);
+            return at(topicId, words[0].startsWith(SIGN) ? Origin.MIRROR : Origin.CHOSEN, commit.offset());
         }
         if (!words[0].equals(prefix(clusterId) + topicId)) {
             // Kafka forgets a deleted topic's offsets, but a commit on its way can reach the next topic of that name.
@@ -32,7 +35,7 @@ record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reach
         }
         // Release 0.3 wrote only the first word.
         return words.length == 1
-                ? at(topicId, commit.offset())
+                ? at(topicId, Origin.OLD_COMMIT, commit.offset())
                 : new Bookmark(
                         topicId,
                         new Place(commit.offset(), Cursor.parse(words[1])),
@@ -43,9 +46,13 @@ record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reach
     /** Every record from this offset on will be read again. */
     Bookmark goBackTo(long offset) {
         ledger.goBackTo(offset);
-        var here = new Cursor(
-                Math.max(place.offset(), place.last().offset()), place.last().epoch());
+        Cursor here = place.passed();
         return new Bookmark(topicId, Place.at(offset), ledger, here.isAfter(reached) ? here : reached);
+    }
+
+    /** The partition will be read from its start, but only for records that the sink has not dealt with. */
+    Bookmark searchFromStart() {
+        return new Bookmark(topicId, new Place(0, place.passed()), ledger, reached);
     }
 
     /** Connect would replace an offset beyond its own by one without metadata. */
@@ -56,6 +63,6 @@ record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reach
     }
 
     private static String prefix(String clusterId) {
-        return "tidewater:" + clusterId + ":";
+        return SIGN + clusterId + ":";
     }
 }

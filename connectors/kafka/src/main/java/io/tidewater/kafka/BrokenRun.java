@@ -36,6 +36,15 @@ abstract sealed class BrokenRun extends ConnectException {
         }
     }
 
+    /** Kafka does not say whether a record was committed, and may no longer have it. */
+    static final class Undecided extends BrokenRun {
+        private static final long serialVersionUID = 1;
+
+        Undecided(long offset) {
+            super("offset " + offset + " is gone, or its transaction is still open");
+        }
+    }
+
     /** A record is beyond a table's cursor by its offset, and before it by its leader. */
     static final class EarlierLeader extends BrokenRun {
         private static final long serialVersionUID = 1;

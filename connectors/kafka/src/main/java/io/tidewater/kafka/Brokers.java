@@ -3,6 +3,7 @@ package io.tidewater.kafka;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,6 +19,9 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
@@ -33,10 +37,13 @@ final class Brokers implements Topics {
 
     private final Admin admin;
     private final String group;
+    private final Map<String, Object> access;
     private @Nullable String clusterId;
+    private @Nullable Witness witness;
 
     Brokers(SinkSettings settings) {
-        admin = Admin.create(settings.kafka());
+        access = settings.kafka();
+        admin = Admin.create(access);
         group = settings.consumerGroup();
     }
 
@@ -125,6 +132,36 @@ final class Brokers implements Topics {
         return ids;
     }
 
+    @Override
+    public boolean mayBeCompacted(String topic) {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        try {
+            return answerTo(admin.describeConfigs(List.of(resource)).all()).values().stream()
+                    .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+                    .anyMatch(policy -> policy == null || policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+        } catch (ConnectException e) {
+            if (!(e.getCause() instanceof AuthorizationException)) {
+                throw e;
+            }
+            return true;
+        }
+    }
+
+    @Override
+    public Committed fetchCommitted(TopicPartition partition, long from, Cursor to) {
+        if (witness == null) {
+            witness = new Witness(access);
+        }
+        return witness.fetchCommitted(partition, from, to);
+    }
+
+    @Override
+    public void forget(TopicPartition partition) {
+        if (witness != null) {
+            witness.forget(partition);
+        }
+    }
+
     private static <T> T answerTo(Future<T> question) {
         try {
             return question.get();
@@ -145,5 +182,8 @@ final class Brokers implements Topics {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+        if (witness != null) {
+            witness.close();
+        }
     }
 }

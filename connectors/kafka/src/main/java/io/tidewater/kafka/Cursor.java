@@ -23,7 +23,7 @@ record Cursor(long offset, int epoch) {
         if (text == null) {
             return NONE;
         }
-        String[] parts = text.split("@", 2);
+        String[] parts = text.split(" ", 2)[0].split("@", 2);
         return new Cursor(Long.parseLong(parts[0]), parts.length == 1 ? UNKNOWN : Integer.parseInt(parts[1]));
     }
 

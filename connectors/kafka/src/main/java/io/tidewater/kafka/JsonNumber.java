@@ -15,12 +15,14 @@ final class JsonNumber extends Number {
 
     JsonNumber(String text, Number parsed) {
         this.text = text;
-        converted = parsed instanceof Double ? parsed : (Number) parsed.longValue();
         try {
             exact = new BigDecimal(text);
         } catch (NumberFormatException e) {
             throw new BadRowException("the exponent of " + Lexer.show(text) + " is too large");
         }
+        // The converter goes by way of a decimal, whose zero has no sign.
+        Number unsigned = exact.signum() == 0 ? (Number) 0.0 : parsed;
+        converted = parsed instanceof Double ? unsigned : (Number) parsed.longValue();
     }
 
     BigDecimal exact() {

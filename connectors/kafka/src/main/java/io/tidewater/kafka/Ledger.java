@@ -13,6 +13,18 @@ import java.util.UUID;
  * records, as in a restore. A low cursor alone does not show that, since the later records may all have gone to other tables.
  */
 final class Ledger {
+    /** Why the sink began to read where it did, which says what the records before that offset mean. */
+    enum Origin {
+        /** An operator has skipped them. */
+        CHOSEN,
+        /** They were stored from another Kafka cluster. */
+        MIRROR,
+        /** Release 0.3 had passed them, and did not note whether it had stored them. */
+        OLD_COMMIT,
+        /** There was no commit, and the consumer began at the partition's end. */
+        END
+    }
+
     /** At most 19 characters each, where brokers allow a commit 4,096. */
     private static final int MOST_WRITTEN_TABLES = 200;
 
@@ -23,17 +35,58 @@ final class Ledger {
     /** No table that is not listed had a record from this offset on. */
     private long unlisted;
 
-    Ledger(long unlisted) {
-        this.unlisted = unlisted;
+    private final Origin origin;
+    private final long start;
+    private long straysBefore;
+
+    Ledger(Origin origin, long start) {
+        this.origin = origin;
+        this.start = start;
+        this.unlisted = start - skippedBefore();
+        this.straysBefore = start;
     }
 
     static Ledger parse(String text) {
         String[] words = text.split("[,=]", -1);
-        var ledger = new Ledger(Long.parseLong(words[0], RADIX));
+        String[] head = words[0].split(";", -1);
+        var ledger = new Ledger(Origin.CHOSEN, 0);
+        if (head.length > 1) {
+            ledger = new Ledger(Origin.valueOf(head[1]), Long.parseLong(head[2], RADIX));
+            ledger.straysBefore = Long.parseLong(head[3], RADIX);
+        }
+        ledger.unlisted = Long.parseLong(head[0], RADIX);
+        // A table that has dropped off the list may have been made again since.
+        ledger.straysBefore = Math.max(ledger.straysBefore, ledger.unlisted);
         for (int i = 2; i < words.length; i += 2) {
             ledger.offsets.put(words[i - 1], Long.parseLong(words[i], RADIX));
         }
         return ledger;
+    }
+
+    Origin origin() {
+        return origin;
+    }
+
+    long start() {
+        return start;
+    }
+
+    /** Records before it go only to a table that is known to have lost some. */
+    long skippedBefore() {
+        return origin == Origin.CHOSEN || origin == Origin.MIRROR ? start : 0;
+    }
+
+    long mirroredBefore() {
+        return origin == Origin.MIRROR ? start : 0;
+    }
+
+    /** From this offset on, every record has reached its table. */
+    long straysBefore() {
+        return straysBefore;
+    }
+
+    void addStray(long offset) {
+        straysBefore = Math.max(straysBefore, offset + 1);
     }
 
     boolean lists(TableName table) {
@@ -46,7 +99,9 @@ final class Ledger {
     }
 
     void put(TableName table, long offset) {
-        offsets.put(keyOf(table), offset);
+        if (offset > skippedBefore() || lists(table)) {
+            offsets.put(keyOf(table), offset);
+        }
     }
 
     /** Every record from this offset on will be read again. A table that had a cursor is still expected to have one. */
@@ -76,6 +131,7 @@ final class Ledger {
                 ? latestFirst.get(MOST_WRITTEN_TABLES).getValue()
                 : 0;
         var text = new StringBuilder(Long.toString(Math.max(unlisted, leftOut), RADIX));
+        text.append(";" + origin + ";" + Long.toString(start, RADIX) + ";" + Long.toString(straysBefore, RADIX));
         latestFirst.stream()
                 .limit(MOST_WRITTEN_TABLES)
                 .forEach(table -> text.append(',' + table.getKey() + '=' + Long.toString(table.getValue(), RADIX)));

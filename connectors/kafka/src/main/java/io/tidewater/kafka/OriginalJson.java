@@ -6,12 +6,14 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnNames;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -24,30 +26,56 @@ final class OriginalJson {
 
     private final List<JsonNumber> numbers = new ArrayList<>();
     private @Nullable Map<Number, SortedSet<JsonNumber>> byConverted;
+    private @Nullable String repeated;
 
     private OriginalJson() {}
 
     /** Gives the values as the record's bytes have them, if those are JSON. */
-    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values) {
+    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, boolean restoresNulls) {
         if (!(Originals.of(record).<Object>map(original -> original.value()).orElse(null) instanceof byte[] bytes)) {
+            return values;
+        }
+        boolean hasSchema = record.valueSchema() != null;
+        // Spares binary formats an exception for each record.
+        if (hasSchema && !new String(bytes, StandardCharsets.ISO_8859_1).contains("\"payload\"")) {
             return values;
         }
         try (JsonParser parser = FACTORY.createParser(bytes)) {
             var json = new OriginalJson();
-            return parser.nextToken() == null ? values : json.restoreMembers(values, json.read(parser));
+            Object original = parser.nextToken() == null ? null : json.read(parser);
+            Map<?, ?> object = original instanceof Map<?, ?> members ? members : null;
+            if (hasSchema && (object == null || !object.keySet().equals(Set.of("schema", "payload")))) {
+                return values;
+            }
+            if (json.repeated != null) {
+                throw ColumnNames.repeated(json.repeated);
+            }
+            if (object != null && hasMore(parser)) {
+                throw new BadRowException("more follows its JSON object. Send each row as a record of its own");
+            }
+            return hasSchema && object != null
+                    ? DeclaredJson.restore(record.valueSchema(), values, object, restoresNulls)
+                    : json.restoreMembers(values, original);
         } catch (IOException anotherFormat) {
             return values;
         }
     }
 
-    /** Keeps only the structure and the numbers. */
+    private static boolean hasMore(JsonParser parser) {
+        try {
+            return parser.nextToken() != null;
+        } catch (IOException garbage) {
+            return true;
+        }
+    }
+
     private @Nullable Object read(JsonParser parser) throws IOException {
         JsonToken token = parser.currentToken();
         if (token == JsonToken.START_OBJECT) {
             var members = new LinkedHashMap<String, @Nullable Object>();
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 if (members.containsKey(name)) {
-                    throw ColumnNames.repeated(name);
+                    repeated = name;
                 }
                 parser.nextToken();
                 members.put(name, read(parser));
@@ -63,8 +91,10 @@ final class OriginalJson {
             var number = new JsonNumber(parser.getText(), parser.getNumberValue());
             numbers.add(number);
             return number;
+        } else if (token.isBoolean()) {
+            return parser.getBooleanValue();
         }
-        return null;
+        return token == JsonToken.VALUE_NULL ? null : parser.getText();
     }
 
     private Map<?, ?> restoreMembers(Map<?, ?> values, @Nullable Object original) {

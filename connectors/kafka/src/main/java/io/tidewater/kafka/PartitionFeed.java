@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.stream.StreamWriter;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -36,10 +38,13 @@ final class PartitionFeed {
     private record Flight(Place from, long bytes, CompletableFuture<Void> stored) {}
 
     private final TopicPartition partition;
+    private final Intake intake;
     private final Ledger ledger;
     private final Cursor reached;
+    private final Place first;
+    private final Strays strays;
     private final @Nullable Uuid topicId;
-    private final String stream;
+    private final String streamPrefix;
     private final Destination destination;
     private final DeadLetters deadLetters;
     private final Map<TableName, CompletableFuture<StreamWriter>> opening = new HashMap<>();
@@ -59,13 +64,17 @@ final class PartitionFeed {
     private boolean outOfOrder;
 
     /** The topic's id must be from before any of the run is fetched. */
-    PartitionFeed(TopicPartition partition, Bookmark start, Destination destination, DeadLetters deadLetters) {
+    PartitionFeed(
+            TopicPartition partition, Bookmark start, Intake intake, Destination destination, DeadLetters deadLetters) {
         this.partition = partition;
+        this.intake = intake;
         this.topicId = start.topicId();
         this.ledger = start.ledger();
         this.reached = start.reached();
         this.next = start.place();
-        this.stream = "kafka:" + destination.settings().connector() + ":" + partition + ":" + topicId;
+        this.first = start.place();
+        this.strays = new Strays(ledger, Math.max(first.passed().offset(), reached.offset()));
+        this.streamPrefix = "kafka:" + destination.settings().connector() + ":" + partition.topic() + "-";
         this.destination = destination;
         this.deadLetters = deadLetters;
     }
@@ -86,28 +95,53 @@ final class PartitionFeed {
         }
     }
 
-    /** Notes that records have come, and leaves out those that it has taken before. */
-    List<SinkRecord> receive(List<SinkRecord> records) {
-        Cursor first = Cursor.after(records.get(0));
-        if (!hadRecords && next.isPutInDoubtBy(first)) {
+    /** Gives the records that it has not taken before and may take now, if there are any. */
+    Intake.@Nullable Ready receive(List<SinkRecord> records) {
+        if (!hadRecords && !records.isEmpty() && first.isPutInDoubtBy(Cursor.after(records.get(0)))) {
             throw new BrokenRun.OffsetsReused();
         }
+        // From here on, the consumer notices reused offsets itself.
+        hadRecords |= !records.isEmpty();
         firstUnsent = Objects.requireNonNullElse(firstUnsent, next);
-        return records.stream()
+        intake.add(records.stream()
                 .dropWhile(record -> !Cursor.after(record).isAfter(next.last()))
-                .toList();
+                .toList());
+        return intake.peek();
     }
 
-    /** Each record up to this one is now with its table or reported. From here on, the consumer notices reused offsets itself. */
+    boolean holdsRecords() {
+        return !intake.isEmpty();
+    }
+
+    /** Whether the sink has gone back by itself to before the offset that it was first given. */
+    boolean precedesStart(SinkRecord record) {
+        return record.originalKafkaOffset() < ledger.start() && wasReached(record);
+    }
+
+    boolean wasSkipped(SinkRecord record, TableName table) {
+        return record.originalKafkaOffset() < ledger.skippedBefore() && wasReached(record) && !ledger.lists(table);
+    }
+
+    private boolean wasReached(SinkRecord record) {
+        return !Cursor.after(record).isAfter(reached);
+    }
+
+    /** For a record that is refused before it reaches a table. It comes before any later record is added. */
+    void addStray(SinkRecord record) {
+        strays.add(record.originalKafkaOffset());
+    }
+
+    /** Each record up to this one is now with its table or reported. */
     void tookUpTo(SinkRecord record) {
         Cursor last = Cursor.after(record);
         next = new Place(last.offset(), last);
-        hadRecords = true;
+        strays.tookUpTo(last.offset());
+        intake.removeUpTo(last);
     }
 
     /** Connect's offset also counts the records that a converter or a transform has dropped. */
     void consumedUpTo(long offset) {
-        if (seek == Seek.MADE && offset > next.offset()) {
+        if (seek == Seek.MADE && intake.isEmpty() && offset > next.offset()) {
             next = new Place(offset, next.last());
         }
     }
@@ -116,16 +150,37 @@ final class PartitionFeed {
     void open(Map<TableName, List<Row>> rows) {
         rows.forEach((table, own) -> {
             if (!feeds.containsKey(table)) {
-                opening.computeIfAbsent(table, name -> destination.open(name, stream, neverReached(own)));
+                opening.computeIfAbsent(
+                        table,
+                        name -> destination
+                                .open(name, streamPrefix + partition.partition() + ":" + topicId, neverReached(own))
+                                .thenCompose(this::unlessTopicWasReplaced));
             }
+        });
+    }
+
+    /** Starting at the end skips a new topic's first records, whereas starting over would double a mirror's. */
+    private CompletableFuture<StreamWriter> unlessTopicWasReplaced(StreamWriter writer) {
+        if (ledger.origin() != Ledger.Origin.END || ledger.start() == 0 || writer.cursor() != null) {
+            return CompletableFuture.completedFuture(writer);
+        }
+        var ofAnother = Pattern.compile(Pattern.quote(streamPrefix) + "[0-9]+:(?!" + topicId + "$)[^:]+")
+                .asMatchPredicate();
+        return destination.client().streams().list(writer.table().name()).thenApply(streams -> {
+            if (streams.stream().map(StreamState::name).anyMatch(ofAnother)) {
+                throw new ConnectException(
+                        writer.table().name() + " has records of an earlier topic called " + partition.topic()
+                                + ", and auto.offset.reset would skip this one's before offset " + ledger.start()
+                                + " of " + partition
+                                + ". Set the connector's offsets to 0 to store them, or to where it should go on");
+            }
+            return writer;
         });
     }
 
     /** The sink goes back only for tables that have a cursor. It brings no dropped table back, and doubles no deleted stream's rows. */
     private List<Row> neverReached(List<Row> rows) {
-        return rows.stream()
-                .dropWhile(row -> !Cursor.after(row.record()).isAfter(reached))
-                .toList();
+        return rows.stream().dropWhile(row -> wasReached(row.record())).toList();
     }
 
     /** Takes rows whose streams are being {@linkplain #open opened}, and says how many bytes they added. */
@@ -144,9 +199,14 @@ final class PartitionFeed {
         if (feed == null) {
             try {
                 feed = new TableFeed(
-                        Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater"), destination, deadLetters);
+                        Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater"),
+                        destination,
+                        deadLetters,
+                        strays,
+                        reached);
             } catch (BadRowException noTable) {
                 opening.remove(table);
+                rows.forEach(row -> addStray(row.record()));
                 neverReached(rows).forEach(row -> deadLetters.report(row.record(), noTable));
                 return 0;
             }
@@ -158,18 +218,35 @@ final class PartitionFeed {
             requireEarlierRecords(table, feed.stored());
             feeds.put(table, feed);
         }
+        requireKnownFate(table, feed.stored(), rows);
         unsent.add(feed);
         long bytes = feed.add(feed.stored().equals(Cursor.NONE) ? neverReached(rows) : rows);
         unsentBytes += bytes;
         return bytes;
     }
 
+    private void requireKnownFate(TableName table, Cursor cursor, List<Row> rows) {
+        if (ledger.origin() == Ledger.Origin.OLD_COMMIT
+                && !cursor.equals(Cursor.NONE)
+                && rows.stream()
+                        .map(Row::record)
+                        .anyMatch(record ->
+                                precedesStart(record) && Cursor.after(record).isAfter(cursor))) {
+            throw new ConnectException(
+                    table + " lacks records of " + partition + " between the offsets " + cursor.offset() + " and "
+                            + ledger.start()
+                            + ", and release 0.3 did not note whether they were skipped or stored. Reset the connector's"
+                            + " offsets to store them, or set this one to " + ledger.start() + " to leave them out");
+        }
+    }
+
     private void requireEarlierRecords(TableName table, Cursor cursor) {
-        if (cursor.offset() >= ledger.offsetOf(table)) {
+        long from = ledger.lists(table) ? cursor.offset() : Math.max(cursor.offset(), ledger.skippedBefore());
+        if (from >= ledger.offsetOf(table)) {
             return;
         }
         if (!cursor.equals(Cursor.NONE)) {
-            throw new BrokenRun.TableIsBehind(table, cursor.offset(), ledger.lists(table));
+            throw new BrokenRun.TableIsBehind(table, from, ledger.lists(table));
         }
         // A stream that was deleted has left its rows, so reading again could double them.
         if (ledger.lists(table)) {

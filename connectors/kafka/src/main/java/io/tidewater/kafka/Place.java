@@ -3,7 +3,8 @@ package io.tidewater.kafka;
 /**
  * Where the reading of a partition can go on.
  *
- * @param last is after the last record that the sink was given before this place, or {@link Cursor#NONE}
+ * @param last is after the last record that the sink has dealt with, or {@link Cursor#NONE}. It lies beyond the offset while the
+ *     sink searches for records that reuse offsets
  */
 record Place(long offset, Cursor last) {
     /** Bounds what is read twice where a transform drops most records. */
@@ -11,6 +12,11 @@ record Place(long offset, Cursor last) {
 
     static Place at(long offset) {
         return new Place(offset, Cursor.NONE);
+    }
+
+    /** Every record up to here has been dealt with. */
+    Cursor passed() {
+        return new Cursor(Math.max(offset, last.offset()), last.epoch());
     }
 
     /** The last record is read once more, to see whether Kafka still has it. */
@@ -25,6 +31,6 @@ record Place(long offset, Cursor last) {
      * lie beyond this place even so, if the last record's offset now holds a transaction's marker or a record that is filtered out.
      */
     boolean isPutInDoubtBy(Cursor first) {
-        return first.hasLaterLeaderThan(last);
+        return offset > 0 && first.hasLaterLeaderThan(last);
     }
 }

@@ -7,19 +7,15 @@ import org.apache.kafka.connect.sink.SinkRecord;
 /** A record, with its value as the client takes it. */
 record Row(SinkRecord record, Map<String, ?> values) {
     @SuppressWarnings("unchecked") // The client reads any other key as its text.
-    static Row of(SinkRecord record) {
+    static Row of(SinkRecord record, boolean restoresNulls) {
         if (ConnectTypes.valueOf(record.valueSchema(), record.value()) instanceof Map<?, ?> values) {
-            return new Row(record, (Map<String, ?>) (isJson(record) ? OriginalJson.restore(record, values) : values));
+            return new Row(record, (Map<String, ?>) OriginalJson.restore(record, values, restoresNulls));
         }
         throw new BadRowException("a row needs a struct or a JSON object, and value.converter gave a "
                 + record.value().getClass().getSimpleName());
     }
 
     boolean isJson() {
-        return isJson(record);
-    }
-
-    private static boolean isJson(SinkRecord record) {
         return record.valueSchema() == null;
     }
 }

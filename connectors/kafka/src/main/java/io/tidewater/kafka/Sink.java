@@ -39,6 +39,7 @@ final class Sink implements AutoCloseable {
     private static final long MOST_UNSENT_BYTES = 16 << 20;
     private static final long MOST_BYTES_UNDER_WAY = 48 << 20;
     private static final long RETRY_MILLIS = 500;
+    private static final long HELD_MILLIS = 50;
 
     /** One partition's records from one poll. */
     private record Routed(
@@ -52,6 +53,8 @@ final class Sink implements AutoCloseable {
     private final Routing routing;
     private final LongSupplier nanos;
     private final long flushNanos;
+    private final boolean checksCommits;
+    private final boolean restoresNulls;
     private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
 
     /** Assigned partitions that have no feed yet. */
@@ -60,8 +63,14 @@ final class Sink implements AutoCloseable {
     /** Where the consumer began, for those of them that Connect has since offered to commit. */
     private final Map<TopicPartition, Long> firstPositions = new HashMap<>();
 
+    /** A deletion revokes a topic's partitions, so these outlast the feeds. */
+    private final Map<String, Uuid> firstIds = new HashMap<>();
+
     /** What the feeds that need a seek have asked their leaders. */
     private final Map<TopicPartition, CompletableFuture<Long>> earliestOffsets = new HashMap<>();
+
+    /** Connect may keep a partition paused through a rebalance, so these outlast the feeds too. */
+    private final Set<TopicPartition> paused = new HashSet<>();
 
     private long sentNanos;
     private long unsentBytes;
@@ -78,6 +87,8 @@ final class Sink implements AutoCloseable {
         this.topics = topics;
         destination = new Destination(client.async(), settings);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
+        checksCommits = !settings.states(SinkSettings.ISOLATION);
+        restoresNulls = !settings.states(SinkSettings.REPLACE_NULL);
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
     }
@@ -101,21 +112,25 @@ final class Sink implements AutoCloseable {
     }
 
     private Bookmark startOf(TopicPartition partition, @Nullable Uuid topicId, @Nullable OffsetAndMetadata commit) {
-        if (topicId == null || (commit == null && destination.settings().startsAtEarliest())) {
-            return Bookmark.startOf(topicId);
+        if (topicId == null) {
+            return Bookmark.startOf(null);
         }
+        boolean madeAgain =
+                !firstIds.computeIfAbsent(partition.topic(), topic -> topicId).equals(topicId);
         if (commit != null) {
             return Bookmark.of(commit, topics.clusterId(), topicId);
         }
-        // The partition's end may have moved since the consumer took it. Connect tells that position only in a commit,
-        // and
-        // keeps it for as long as every put throws.
+        if (madeAgain || destination.settings().startsAtEarliest()) {
+            return Bookmark.startOf(topicId);
+        }
+        // The partition's end may have moved since the consumer took it. Connect tells that position only in a
+        // commit, and keeps it for as long as every put throws.
         Long position = firstPositions.get(partition);
         if (position == null) {
             context.requestCommit();
             throw new RetriableException("waiting for Connect to say where it began to read " + partition);
         }
-        return Bookmark.at(topicId, position);
+        return Bookmark.at(topicId, Ledger.Origin.END, position);
     }
 
     /** In a rebalance, Connect can also drop fetched records of the partitions that stay. So those begin anew too. */
@@ -124,6 +139,7 @@ final class Sink implements AutoCloseable {
             unplaced.remove(partition);
             firstPositions.remove(partition);
             earliestOffsets.remove(partition);
+            topics.forget(partition);
             PartitionFeed feed = feeds.remove(partition);
             if (feed != null) {
                 feed.abandon();
@@ -155,9 +171,22 @@ final class Sink implements AutoCloseable {
             bytesUnderWay = 0;
             onEach(feeds.keySet(), feed -> bytesUnderWay += feed.bytesUnderWay());
         }
+        boolean holds = pauseThoseThatHold();
         askForSeeks();
         // Otherwise a quiet topic's rows would wait for Connect's next commit.
-        context.timeout(Math.max(1, TimeUnit.NANOSECONDS.toMillis(sentNanos + flushNanos - nanos.getAsLong())));
+        long untilFlush = Math.max(1, TimeUnit.NANOSECONDS.toMillis(sentNanos + flushNanos - nanos.getAsLong()));
+        context.timeout(holds ? Math.min(untilFlush, HELD_MILLIS) : untilFlush);
+    }
+
+    private boolean pauseThoseThatHold() {
+        feeds.forEach((partition, feed) -> {
+            if (feed.holdsRecords() && paused.add(partition)) {
+                context.pause(partition);
+            } else if (!feed.holdsRecords() && paused.remove(partition)) {
+                context.resume(partition);
+            }
+        });
+        return paused.stream().anyMatch(feeds::containsKey);
     }
 
     /** Nothing may fail after this in the same {@link #put}, or Connect would bring its records again after seeking. */
@@ -191,18 +220,21 @@ final class Sink implements AutoCloseable {
     /** If a transform renames topics, Connect may bring records of a partition that it has revoked. */
     private void take(Collection<SinkRecord> records) {
         var routed = new LinkedHashMap<TopicPartition, Routed>();
-        records.stream()
+        Map<TopicPartition, List<SinkRecord>> given = records.stream()
                 .collect(Collectors.groupingBy(
-                        record -> new TopicPartition(record.originalTopic(), record.originalKafkaPartition())))
-                .forEach((partition, own) -> {
-                    if (feeds.containsKey(partition) && feedOf(partition).seek() == Seek.MADE) {
-                        on(partition, feed -> {
-                            Routed found = route(feed.receive(own), own.get(own.size() - 1));
-                            feed.open(found.rows());
-                            routed.put(partition, found);
-                        });
-                    }
-                });
+                        record -> new TopicPartition(record.originalTopic(), record.originalKafkaPartition())));
+        for (TopicPartition partition : List.copyOf(feeds.keySet())) {
+            on(partition, feed -> {
+                Intake.Ready ready = feed.seek() == Seek.MADE && (given.containsKey(partition) || feed.holdsRecords())
+                        ? feed.receive(given.getOrDefault(partition, List.of()))
+                        : null;
+                if (ready != null) {
+                    Routed found = route(feed, ready.records(), ready.last());
+                    feed.open(found.rows());
+                    routed.put(partition, found);
+                }
+            });
+        }
         routed.forEach((partition, found) -> on(partition, feed -> {
             unsentBytes += feed.add(found.rows());
             // Last, so that they are not reported again after every wait for Tidewater.
@@ -211,7 +243,7 @@ final class Sink implements AutoCloseable {
         }));
     }
 
-    private Routed route(List<SinkRecord> records, SinkRecord last) {
+    private Routed route(PartitionFeed feed, List<SinkRecord> records, SinkRecord last) {
         var refused = new ArrayList<Map.Entry<SinkRecord, BadRowException>>();
         var rows = new LinkedHashMap<TableName, List<Row>>();
         for (SinkRecord record : records) {
@@ -219,10 +251,16 @@ final class Sink implements AutoCloseable {
                 continue;
             }
             try {
-                Row row = Row.of(record);
-                rows.computeIfAbsent(routing.tableOf(record.topic(), row.values()), table -> new ArrayList<>())
-                        .add(row);
+                Row row = Row.of(record, restoresNulls);
+                TableName table = routing.tableOf(record.topic(), row.values());
+                if (!feed.wasSkipped(record, table)) {
+                    rows.computeIfAbsent(table, first -> new ArrayList<>()).add(row);
+                }
             } catch (BadRowException bad) {
+                if (feed.precedesStart(record)) {
+                    continue;
+                }
+                feed.addStray(record);
                 refused.add(Map.entry(record, bad));
                 if (!deadLetters.areTolerated()) {
                     // Connect flushes a task that has failed, and later rows would take a cursor past this record.
@@ -320,20 +358,28 @@ final class Sink implements AutoCloseable {
                     + " elections, so it may be stored already. If that remains so after a restart, set the"
                     + " connector's offsets past that leader's records");
         }
-        long earliest = fetchEarliest(partition);
-        long from = earliest;
-        if (broken instanceof BrokenRun.TableIsBehind behind) {
-            if (behind.wentBack && behind.cursor < earliest) {
-                throw new ConnectException(
-                        broken.getMessage() + ", as in a restore, and " + partition + " now begins at " + earliest
-                                + ". To go on without those between, reset the connector's offsets");
-            }
-            from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
+        if (!(broken instanceof BrokenRun.TableIsBehind behind)) {
+            return reached.searchFromStart();
         }
+        long earliest = fetchEarliest(partition);
+        if (behind.wentBack && behind.cursor < earliest) {
+            throw cannotRefill(behind, partition + " now begins at " + earliest);
+        }
+        if (behind.wentBack
+                && behind.cursor < reached.place().passed().offset()
+                && topics.mayBeCompacted(partition.topic())) {
+            throw cannotRefill(behind, "compaction may have removed some from " + partition);
+        }
+        long from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
         if (from == earliest) {
             reached.ledger().forgetUnlisted();
         }
         return reached.goBackTo(from);
+    }
+
+    private static ConnectException cannotRefill(BrokenRun loss, String why) {
+        return new ConnectException(loss.getMessage() + ", as in a restore, and " + why
+                + ". To go on with those that Kafka still has, reset the connector's offsets");
     }
 
     private void readAgain(TopicPartition partition, Bookmark start, @Nullable String why) {
@@ -347,7 +393,10 @@ final class Sink implements AutoCloseable {
 
     private void begin(TopicPartition partition, Bookmark start) {
         earliestOffsets.remove(partition);
-        PartitionFeed earlier = feeds.put(partition, new PartitionFeed(partition, start, destination, deadLetters));
+        topics.forget(partition);
+        var intake = new Intake(partition, checksCommits ? topics : null, nanos);
+        PartitionFeed earlier =
+                feeds.put(partition, new PartitionFeed(partition, start, intake, destination, deadLetters));
         if (earlier != null) {
             earlier.abandon();
         }

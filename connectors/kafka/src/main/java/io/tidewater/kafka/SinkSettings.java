@@ -27,6 +27,8 @@ final class SinkSettings extends AbstractConfig {
     static final String BROKERS = KAFKA + "bootstrap.servers";
     static final String TABLE = "tidewater.table";
     static final String CREATE = "tidewater.create";
+    static final String ISOLATION = "consumer.override.isolation.level";
+    static final String REPLACE_NULL = "value.converter.replace.null.with.default";
     private static final String CA_FILE = "tidewater.ca.file";
     private static final String PARTITION_BY = "tidewater.create.partition.by";
     private static final String TABLETS = "tidewater.create.tablets";
@@ -153,6 +155,11 @@ final class SinkSettings extends AbstractConfig {
     boolean startsAtEarliest() {
         Object reset = originals().get("consumer.override.auto.offset.reset");
         return reset == null || reset.toString().strip().equals("earliest");
+    }
+
+    /** Otherwise the worker's own setting holds, which a sink cannot see. */
+    boolean states(String connectSetting) {
+        return originals().get(connectSetting) != null;
     }
 
     boolean toleratesErrors() {

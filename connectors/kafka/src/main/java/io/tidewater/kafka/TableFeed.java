@@ -22,10 +22,13 @@ final class TableFeed {
     /** It fits beside a batch that is almost full, with room for the encoding. */
     static final int MOST_ROW_BYTES = Limits.MAX_BATCH_BYTES - 2 * BATCH_BYTES;
 
-    private record Batch(RowBatch rows, Cursor cursor) {}
+    private record Batch(RowBatch rows, String cursor) {}
 
     private final Destination destination;
     private final DeadLetters deadLetters;
+    private final Strays strays;
+    private final Cursor reached;
+    private final Gaps gaps;
     private final List<Batch> unsent = new ArrayList<>();
     private StreamWriter writer;
     private @Nullable CompletableFuture<StreamWriter> refitting;
@@ -34,24 +37,24 @@ final class TableFeed {
     private RowBatchBuilder builder;
     private long builderBytes;
     private Cursor taken;
-    private Cursor cutAt;
+    private String cutAt;
 
-    TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters) {
+    /** After the last row of this run, which is before the cursor while records are read again. */
+    private Cursor seen = Cursor.NONE;
+
+    /** No gap is filled up to {@code reached}, since nobody asked for those records again. */
+    TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters, Strays strays, Cursor reached) {
         this.writer = writer;
         this.destination = destination;
         this.deadLetters = deadLetters;
+        this.strays = strays;
+        this.reached = reached;
+        gaps = Gaps.parse(writer.cursor());
         fitting = new Fitting(writer.table().schemas());
         fittedSchemaId = writer.table().schemaId();
         builder = RowBatch.builder(writer.schema());
         taken = stored();
-        cutAt = taken;
-        if (!taken.equals(Cursor.NONE)) {
-            LOG.info(
-                    "{} has {} before offset {}, and takes nothing earlier",
-                    writer.table().name(),
-                    writer.name(),
-                    taken.offset());
-        }
+        cutAt = gaps.textAfter(taken);
     }
 
     Cursor stored() {
@@ -66,10 +69,15 @@ final class TableFeed {
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
             Cursor after = Cursor.after(row.record());
-            if (!after.isAfter(taken)) {
+            if (!after.isAfter(seen)) {
                 continue;
             }
-            if (taken.hasLaterLeaderThan(after)) {
+            boolean isNew = after.isAfter(taken);
+            if (!isNew && !(gaps.contains(after.offset() - 1) && after.isAfter(reached))) {
+                passOver(after);
+                continue;
+            }
+            if (isNew && taken.hasLaterLeaderThan(after)) {
                 throw new BrokenRun.EarlierLeader(
                         writer.table().name(), row.record().originalKafkaOffset());
             }
@@ -93,12 +101,47 @@ final class TableFeed {
                 bytes += rowBytes;
             }
             misfit.ifPresent(why -> deadLetters.report(row.record(), why));
-            taken = after;
+            note(after, misfit.isEmpty());
             if (builderBytes >= BATCH_BYTES) {
                 cut(builder.build());
             }
         }
         return bytes;
+    }
+
+    private void passOver(Cursor after) {
+        if (seen.equals(Cursor.NONE)) {
+            LOG.info("{} has {} before offset {}", writer.table().name(), writer.name(), taken.offset());
+            if (gaps.isIncomplete()) {
+                LOG.warn(
+                        "{} has left out records of {} in over {} places, and reading them again stores only some",
+                        writer.table().name(),
+                        writer.name(),
+                        Gaps.MOST);
+            }
+        }
+        seen = after;
+    }
+
+    private void note(Cursor after, boolean isStored) {
+        long offset = after.offset() - 1;
+        if (after.isAfter(taken)) {
+            // After an unclean election, these offsets hold other records.
+            gaps.remove(offset, Long.MAX_VALUE);
+            strays.openGap(gaps, taken.offset(), offset, seen.equals(Cursor.NONE));
+            if (!isStored) {
+                // Refusals in a row share a gap, whatever other tables' records lie between them.
+                gaps.add(gaps.contains(taken.offset() - 1) ? Math.min(taken.offset(), offset) : offset, offset + 1);
+            }
+            taken = after;
+        } else {
+            strays.closeGap(gaps, seen.offset(), offset);
+            if (isStored) {
+                gaps.remove(offset, offset + 1);
+            }
+        }
+        gaps.trim();
+        seen = after;
     }
 
     private Optional<BadRowException> tryToAdd(Row row) {
@@ -126,10 +169,11 @@ final class TableFeed {
     }
 
     private void cut(RowBatch rows) {
-        if (!taken.equals(cutAt)) {
-            unsent.add(new Batch(rows, taken));
+        String cursor = gaps.textAfter(taken);
+        if (!cursor.equals(cutAt)) {
+            unsent.add(new Batch(rows, cursor));
         }
-        cutAt = taken;
+        cutAt = cursor;
         builderBytes = 0;
     }
 
@@ -147,7 +191,7 @@ final class TableFeed {
         while (!unsent.isEmpty()) {
             writer.append(
                     unsent.get(0).rows().movedTo(writer.table().history()),
-                    unsent.get(0).cursor().toString());
+                    unsent.get(0).cursor());
             unsent.remove(0);
         }
         return writer.flush();

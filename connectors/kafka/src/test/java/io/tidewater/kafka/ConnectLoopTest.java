@@ -1,7 +1,6 @@
 package io.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.kafka.FakeConsumer.Rebalance;
 import java.io.IOException;
@@ -33,8 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Connect's own loop drives two sinks through trouble. Both may hold a partition at once, as a zombie and its successor do. */
 @Timeout(300)
@@ -160,7 +157,6 @@ class ConnectLoopTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a revoked partition's topic id is forgotten", withExceptions = MultipleFailuresError.class)
     void aTopicThatIsMadeAgainIsStoredWholeByAConnectorThatStartsAtTheEnd() {
         offsetReset = "latest";
         restart(0);
@@ -178,7 +174,33 @@ class ConnectLoopTest {
         catchUp(worker);
 
         assertThat(storedIds()).contains(1L, 2L, 3L);
-        assertSoftly(fault -> fault.assertThat(storedIds()).contains(0L));
+        assertThat(storedIds()).contains(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "rebalance", "restart"})
+    void anOpenTransactionHoldsUpOnlyItsPartitionAndItsAbortStoresNothing(String meanwhile) {
+        IntStream.range(0, 9).forEach(_ -> write(() -> "common"));
+        FakeTopic held = brokers.topics.getFirst();
+        FakeTopic other = brokers.topics.getLast();
+        held.openTransaction = 1;
+        while (other.committed != other.end) {
+            workers.getFirst().loop.step();
+            workers.getFirst().requestCommit();
+        }
+        assertThat(held.committed).isEqualTo(1);
+        switch (meanwhile) {
+            case "rebalance" -> rebalanceFirstTopic(workers.getFirst());
+            case "restart" -> restart(0);
+            default -> {}
+        }
+
+        held.aborted.addAll(List.of(1L, 8L));
+        held.openTransaction = Long.MAX_VALUE;
+        catchUp(workers.getFirst());
+
+        held.records.keySet().removeAll(held.aborted);
+        assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
     }
 
     /** Leaves a sink with rows that it has taken and cannot send, and Connect with later records that it must bring again. */

@@ -30,6 +30,16 @@ final class FakeBrokers implements Topics {
     }
 
     @Override
+    public boolean mayBeCompacted(String topic) {
+        return false;
+    }
+
+    @Override
+    public Committed fetchCommitted(TopicPartition partition, long from, Cursor to) {
+        return topicOf(partition).fetchCommitted(partition, from, to);
+    }
+
+    @Override
     public String clusterId() {
         return "first";
     }

@@ -3,6 +3,7 @@ package io.tidewater.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,9 @@ final class FakeTopic implements Topics {
     boolean known = true;
     boolean outdated;
     boolean leaderless;
+    boolean compacted;
+    final Set<Long> aborted = new HashSet<>();
+    long openTransaction = Long.MAX_VALUE;
     int leaderEpoch;
     private int incarnation = 1;
 
@@ -112,6 +116,18 @@ final class FakeTopic implements Topics {
 
     void resetOffset() {
         setOffset(-1);
+    }
+
+    @Override
+    public boolean mayBeCompacted(String topic) {
+        return compacted;
+    }
+
+    @Override
+    public Committed fetchCommitted(TopicPartition asked, long from, Cursor to) {
+        var offsets = new HashSet<>(records.subMap(from, to.offset()).keySet());
+        offsets.removeAll(aborted);
+        return new Committed(openTransaction, offsets);
     }
 
     @Override

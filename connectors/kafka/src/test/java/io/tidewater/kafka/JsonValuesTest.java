@@ -27,6 +27,8 @@ class JsonValuesTest {
     private static final List<String> VALUES = List.of(
             "0",
             "-0",
+            "-0.0",
+            "[-0.0]",
             "1",
             "1.0",
             "1.50",

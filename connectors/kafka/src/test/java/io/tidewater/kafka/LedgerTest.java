@@ -11,7 +11,7 @@ class LedgerTest {
 
     @Test
     void aCommitFitsTheBrokersLimitAndUnderstatesNoTable() {
-        var ledger = new Ledger(0);
+        var ledger = new Ledger(Ledger.Origin.OLD_COMMIT, LARGE_OFFSET);
         for (int n = 0; n < 5_000; n++) {
             ledger.put(table(n), LARGE_OFFSET + n);
         }

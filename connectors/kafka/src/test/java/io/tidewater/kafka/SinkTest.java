@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -166,7 +168,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a table has one cursor", withExceptions = MultipleFailuresError.class)
     void aResetStoresADeadLetterThatNowFits() {
         client.createTable(table, "id long");
         topic.write(Map.of("id", 0, "url", "/"));
@@ -177,11 +178,10 @@ class SinkTest {
         topic.resetOffset();
         worker().catchUp();
 
-        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(2)));
+        assertThat(ids(table)).isEqualTo(upTo(2));
     }
 
     @Test
-    @ExpectedToFail(value = "Kafka's converter wraps it around", withExceptions = MultipleFailuresError.class)
     void anIntegerThatOverflowsItsRecordsOwnSchemaIsNotStoredAsAnother() {
         client.createTable(table, "id long");
         byte[] bytes = """
@@ -193,7 +193,7 @@ class SinkTest {
 
         worker(DEAD_LETTERS).catchUp();
 
-        assertSoftly(fault -> fault.assertThat(ids(table)).doesNotContain(1L));
+        assertThat(ids(table)).doesNotContain(1L);
     }
 
     @Test
@@ -221,15 +221,220 @@ class SinkTest {
         assertThat(ids(table)).isEqualTo(upTo(3));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRestoredTableIsFilledFromItsCursor(boolean committedByTheLastRelease) {
+    @Test
+    void aRestoredTableIsFilledFromItsCursor() {
         loseFromTwoToFive();
-        topic.note = committedByTheLastRelease ? topic.note.split(" ", -1)[0] : topic.note;
 
         worker().catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(6));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"release 0.3", "compaction"})
+    void aLossThatIsInDoubtStopsEveryTaskUntilAReset(String why) {
+        loseFromTwoToFive();
+        topic.compacted = why.equals("compaction");
+        topic.note = topic.compacted ? topic.note : topic.note.split(" ", -1)[0];
+        assertThatEveryTaskStops(why);
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(6));
+    }
+
+    private void assertThatEveryTaskStops(String why, String... settings) {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            FakeWorker worker = worker(settings);
+            assertThatThrownBy(worker::catchUp).hasMessageContaining(why);
+            worker.commit();
+        }
+    }
+
+    @Test
+    void aConnectorThatStartsAtTheEndStopsAtATopicThatWasMadeAgainWhileItWasAway() {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        topic.writeIds(0, 2);
+        worker().catchUp();
+        topic.makeAgain();
+        topic.writeIds(2, 4);
+        worker(latest).catchUp();
+        topic.writeIds(4, 5);
+        assertThatEveryTaskStops("an earlier topic", latest);
+
+        topic.setOffset(0);
+        worker(latest).catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void refillingOneTableUndoesNoSkipInAnother() {
+        List.of("clicks", "busy").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+        worker(byKind).catchUp();
+        Runnable restore = node.backUp(namespace + ".busy");
+        topic.write(Map.of("id", 2, "kind", "clicks"));
+        topic.write("text");
+        topic.setOffset(4);
+        topic.write(Map.of("id", 4, "kind", "busy"));
+        worker(byKind).catchUp();
+        restore.run();
+        List.of("busy", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+
+        worker(byKind).catchUp();
+
+        assertThat(ids(namespace + ".busy")).containsExactly(1L, 4L, 5L);
+        assertThat(ids(table)).containsExactly(0L, 6L);
+    }
+
+    /** Records are refused by a table or for want of one, while an operator moves the offset both ways. */
+    @ParameterizedTest
+    @MethodSource("io.tidewater.kafka.ConnectLoopTest#seeds")
+    void aResetStoresOnceWhateverWasRefusedOrSkipped(int seed) {
+        var random = new SplittableRandom(seed);
+        client.createTable(table, "id long, kind string");
+        client.createTable(namespace + ".b", "id long, kind string, url string");
+        List<String> kinds = List.of("clicks", "b", "late");
+        var wanted = new HashMap<String, List<Long>>();
+        for (int round = 0; round < 20; round++) {
+            for (int n = 0; n < 8; n++) {
+                String kind = kinds.get(random.nextInt(7) / 3);
+                wanted.computeIfAbsent(kind, _ -> new ArrayList<>()).add(topic.end);
+                topic.write(
+                        random.nextInt(3) == 0
+                                ? Map.of("id", topic.end, "kind", kind, "url", "/")
+                                : Map.of("id", topic.end, "kind", kind));
+            }
+            switch (round) {
+                case 8 -> client.createTable(namespace + ".late", "id long, kind string, url string");
+                case 14 -> client.addColumn(table, "url", Type.STRING);
+                default -> topic.electLeaderWith(topic.end);
+            }
+            if (random.nextBoolean()) {
+                topic.setOffset(random.nextLong(topic.end + 1));
+            }
+            worker(byKind, DEAD_LETTERS, "tidewater.create=false")
+                    .pollBefore(random.nextLong(topic.end))
+                    .pollBefore(random.nextLong(2 * topic.end))
+                    .commit();
+        }
+
+        for (int reset = 0; reset < 2; reset++) {
+            topic.resetOffset();
+            worker(byKind).catchUp();
+            wanted.forEach(
+                    (kind, ids) -> assertThat(ids(namespace + "." + kind)).isEqualTo(ids));
+        }
+    }
+
+    @Test
+    void aGapWhoseOffsetAnUncleanElectionReusesDoublesNothing() {
+        topic.writeIds(0, 1);
+        topic.write("text");
+        topic.writeIds(1, 2);
+        worker(DEAD_LETTERS).catchUp();
+        topic.electLeaderWith(1);
+        topic.writeIds(2, 5);
+        worker().catchUp();
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cursor has room for 200 gaps", withExceptions = MultipleFailuresError.class)
+    void aResetStoresDeadLettersFromAnyNumberOfPlaces() {
+        client.createTable(table, "id long");
+        upTo(2 * Gaps.MOST + 2)
+                .forEach(id -> topic.write(id % 2 == 0 ? Map.of("id", id, "url", "/") : Map.of("id", id)));
+        worker(DEAD_LETTERS).catchUp();
+        client.addColumn(table, "url", Type.STRING);
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).doesNotHaveDuplicates().hasSizeGreaterThan(2 * Gaps.MOST);
+        assertSoftly(fault -> fault.assertThat(ids(table)).contains(0L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n{\"id\": 2}", " garbage", ","})
+    void aRecordWithMoreThanOneJsonObjectIsRefused(String more) {
+        topic.writeJson("{\"id\": 0} \r\n");
+        topic.writeJson("{\"id\": 1}" + more);
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
+                .singleElement()
+                .asString()
+                .contains("offset 1", "more follows");
+        assertThat(ids(table)).isEqualTo(upTo(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type': 'int16'                                  | -32768     | 32768
+            'type': 'int32'                                  | 1.0        | 1.5
+            'type': 'int64'                                  | 1          | 18446744073709551617
+            'type': 'int64'                                  | 1          | '12'
+            'type': 'float'                                  | 1          | 1e39
+            'type': 'boolean'                                | true       | 1
+            'type': 'string', 'optional': true               | '1'        | 1
+            'type': 'array', 'items': {'type': 'int8'}       | [127]      | [1, 128]
+            """)
+    void aValueThatMisfitsItsRecordsOwnSchemaIsRefused(String declared, String good, String bad) {
+        writeDeclared("{'field': 'v', " + declared + "}", "'id': 0, 'v': " + good);
+        writeDeclared("{'field': 'v', " + declared + "}", "'id': 1, 'v': " + bad);
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
+                .singleElement()
+                .asString()
+                .contains("column \"v\"", "declares");
+        assertThat(ids(table)).isEqualTo(upTo(1));
+    }
+
+    @Test
+    void aNullDoesNotBecomeItsFieldsDefault() {
+        String field = "{'field': 'v', 'type': 'int32', 'optional': true, 'default': 7}";
+        List.of("'id': 0, 'v': null", "'id': 1, 'v': 7, 'w': null")
+                .forEach(payload -> writeDeclared(field + ", " + field.replace("'v'", "'w'"), payload));
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().rows())
+                .map(row -> row.values().toString())
+                .containsExactlyInAnyOrder("[0, null, 7]", "[1, 7, null]");
+    }
+
+    private void writeDeclared(String fields, String payload) {
+        byte[] bytes =
+                "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'}, %s]}, 'payload': {%s}}"
+                        .formatted(fields, payload)
+                        .replace('\'', '"')
+                        .getBytes(StandardCharsets.UTF_8);
+        var converter = new JsonConverter();
+        converter.configure(Map.of(), false);
+        topic.write(converter.toConnectData("clicks", bytes).value(), bytes);
+    }
+
+    @Test
+    void valuesOfMixedShapesGainAString() {
+        topic.writeJson("{\"id\": 0, \"flag\": true}");
+        topic.writeJson("{\"id\": 1, \"flag\": [1], \"rival\": 1}");
+        topic.writeJson("{\"id\": 2, \"mixed\": [1, [2]]}");
+        topic.writeJson("{\"id\": 3, \"flag\": 1.5}");
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().rows())
+                .map(row -> row.values().toString())
+                .containsExactlyInAnyOrder(
+                        "[0, true, null, null]",
+                        "[1, [1], 1, null]",
+                        "[2, null, null, [1, [2]]]",
+                        "[3, 1.5, null, null]");
     }
 
     @Test
@@ -380,7 +585,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a commit lists only 200 tables", withExceptions = MultipleFailuresError.class)
     void aTableThatWasMadeAgainIsFilledThoughTwoHundredOthersWereWrittenSince() {
         topic.writeIds(0, 2);
         topic.write(null);
@@ -399,7 +603,7 @@ class SinkTest {
         worker().catchUp();
 
         assertThat(ids(table)).contains(2L);
-        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(3)));
+        assertThat(ids(table)).isEqualTo(upTo(3));
     }
 
     @ParameterizedTest
@@ -440,20 +644,19 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a commit of 0.3 cannot tell a skip from a loss",
-            withExceptions = MultipleFailuresError.class)
     void aRecordThatWasSkippedUnderTheLastReleaseStaysOut() {
         topic.writeIds(0, 1);
         worker().catchUp();
         topic.writeIds(1, 3);
         topic.committed = 2;
         topic.note = topic.note.split(" ", -1)[0];
+        assertThatEveryTaskStops("set this one to 2");
 
+        topic.setOffset(2);
         worker().catchUp();
 
         assertThat(ids(table)).contains(0L, 2L);
-        assertSoftly(fault -> fault.assertThat(ids(table)).doesNotContain(1L));
+        assertThat(ids(table)).doesNotContain(1L);
     }
 
     @Test
@@ -499,7 +702,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the partition is read from its start", withExceptions = MultipleFailuresError.class)
     void aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone() {
         topic.write(Map.of("id", 0, "kind", "clicks"));
         worker(byKind).catchUp();
@@ -514,7 +716,7 @@ class SinkTest {
         worker(byKind).catchUp();
 
         assertThat(ids(namespace + ".busy")).containsExactly(2L, 3L);
-        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(1)));
+        assertThat(ids(table)).isEqualTo(upTo(1));
     }
 
     @Test

@@ -1,0 +1,134 @@
+package io.tidewater.kafka;
+
+import io.tidewater.api.rows.BadRowException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.connect.data.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards against what Kafka's converter does to JSON with a schema. It wraps and cuts numbers to their declared types, reads a
+ * value of another kind as zero, false or null, and replaces a null by its field's default.
+ */
+final class DeclaredJson {
+    private boolean replacedNull;
+
+    private DeclaredJson() {}
+
+    /** Throws unless the payload fits its schema. */
+    static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, boolean restoresNulls) {
+        var json = new DeclaredJson();
+        json.check(envelope.get("schema"), envelope.get("payload"));
+        if (json.replacedNull && restoresNulls) {
+            return withNulls(schema, values, envelope.get("payload"));
+        }
+        return values;
+    }
+
+    private void check(@Nullable Object declared, @Nullable Object value) {
+        if (!(declared instanceof Map<?, ?> schema)) {
+            return;
+        }
+        if (value == null) {
+            replacedNull |= schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"));
+            return;
+        }
+        String type = String.valueOf(schema.get("type"));
+        if (!fits(type, value)) {
+            throw new BadRowException((value instanceof JsonNumber ? value : "the value") + " does not fit " + type
+                    + ", which the record's schema declares");
+        }
+        if (value instanceof Map<?, ?> members && schema.get("fields") instanceof List<?> fields) {
+            fields.forEach(field -> checkMember((Map<?, ?>) field, members));
+        } else if (value instanceof Map<?, ?> entries) {
+            entries.values().forEach(inner -> check(schema.get("values"), inner));
+        } else if (value instanceof List<?> elements) {
+            for (Object element : elements) {
+                if (type.equals("map") && element instanceof List<?> pair && pair.size() == 2) {
+                    check(schema.get("keys"), pair.get(0));
+                    check(schema.get("values"), pair.get(1));
+                } else {
+                    check(schema.get("items"), element);
+                }
+            }
+        }
+    }
+
+    /** A member that is left out means its default, and is marked so that it does not pass for one that a transform has moved. */
+    @SuppressWarnings("unchecked") // The members of a JSON object.
+    private void checkMember(Map<?, ?> field, Map<?, ?> members) {
+        String name = String.valueOf(field.get("field"));
+        try {
+            if (members.containsKey(name)) {
+                check(field, members.get(name));
+            } else {
+                ((Map<String, @Nullable Object>) members).put(name, field.get("default"));
+            }
+        } catch (BadRowException bad) {
+            throw bad.within(name);
+        }
+    }
+
+    private static boolean fits(String type, Object value) {
+        return switch (type) {
+            case "int8" -> value instanceof JsonNumber number && is(number, number.byteValue());
+            case "int16" -> value instanceof JsonNumber number && is(number, number.shortValue());
+            case "int32" -> value instanceof JsonNumber number && is(number, number.intValue());
+            case "int64" -> value instanceof JsonNumber number && is(number, number.longValue());
+            case "float" -> value instanceof JsonNumber number && Float.isFinite(number.floatValue());
+            case "double" -> value instanceof JsonNumber number && Double.isFinite(number.doubleValue());
+            case "boolean" -> value instanceof Boolean;
+            case "string" -> value instanceof String;
+            case "array" -> value instanceof List;
+            default -> true;
+        };
+    }
+
+    private static Map<?, ?> withNulls(Schema schema, Map<?, ?> members, @Nullable Object original) {
+        Map<?, ?> originals = original instanceof Map<?, ?> map ? map : new LinkedHashMap<>();
+        var restored = new LinkedHashMap<@Nullable Object, @Nullable Object>();
+        members.forEach((name, value) -> {
+            Schema own = schema.type() == Schema.Type.STRUCT
+                    ? schema.field((String) name).schema()
+                    : schema.valueSchema();
+            try {
+                restored.put(name, orNull(own, value, originals.containsKey(name), originals.get(name)));
+            } catch (BadRowException bad) {
+                throw bad.within(String.valueOf(name));
+            }
+        });
+        return restored;
+    }
+
+    private static @Nullable Object orNull(
+            Schema schema, @Nullable Object value, boolean found, @Nullable Object original) {
+        if (value != null
+                && schema.isOptional()
+                && Objects.deepEquals(value, ConnectTypes.valueOf(schema, schema.defaultValue()))) {
+            if (!found) {
+                throw new BadRowException(
+                        "this default may stand for a null. Set " + SinkSettings.REPLACE_NULL + " to false");
+            }
+            return original == null ? null : value;
+        } else if (value instanceof Map<?, ?> members) {
+            return withNulls(schema, members, original);
+        } else if (value instanceof List<?> elements) {
+            List<?> originals = original instanceof List<?> list ? list : List.of();
+            var restored = new ArrayList<@Nullable Object>();
+            for (int i = 0; i < elements.size(); i++) {
+                boolean has = i < originals.size();
+                restored.add(orNull(schema.valueSchema(), elements.get(i), has, has ? originals.get(i) : null));
+            }
+            return restored;
+        }
+        return value;
+    }
+
+    private static boolean is(JsonNumber number, long read) {
+        return number.exact().compareTo(BigDecimal.valueOf(read)) == 0;
+    }
+}
