@@ -12,4 +12,5 @@ and says what to do. See [the decision](../../decisions/clients/kafka-cursors-de
 
 **A wrong guess.** The random test first took backups before a stream's first record, and expected a refill. The sink stops there on purpose, so those runs now store a record in each stream first.
 
-**Left.** A commit lists 200 tables for each partition. If another table is dropped and made again, it gets only new records, as before.
+**Over 200 tables.** A commit lists 200 tables for each partition. If another was dropped and made again, its next record put the earlier ones out of any reset's reach. Its cursor now notes them among its [gaps](../../decisions/clients/kafka-cursors-keep-gaps.md).
+`aTableThatWasMadeAgainIsFilledThoughTwoHundredOthersWereWrittenSince` failed before. The task does not stop for such a table, since telling it from a new one would take a reading of the whole partition for each new table.

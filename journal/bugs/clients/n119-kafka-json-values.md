@@ -13,4 +13,4 @@ and refuses the record if two different numbers share that. Text for a `binary` 
 
 **Cost.** Such a record is parsed twice, which was not measured. A member that appears twice is now refused.
 
-**Left of K104.** In JSON *with* a schema, the converter still wraps an integer that its declared type cannot hold. A record that a cursor has passed, as a dead letter or by an operator's choice, is still not stored by a reset.
+The rest of K104 has [its own entry](k104-kafka-resets-and-declared-json.md).

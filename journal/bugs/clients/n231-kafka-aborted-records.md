@@ -4,6 +4,11 @@ Found by an independent model-run test of the connectors. A transactional produc
 
 **Cause.** Connect reads uncommitted records by default.
 
-**Fix, in part.** The manual's connector sets `read_committed`. A sink can neither change its consumer's settings nor see the worker's, so a connector without that line is as before. Refusing those would stop every connector of 0.3.
+**Fix.** A sink can neither change its consumer's settings nor see the worker's. So unless the connector states an isolation level, a second consumer, `Witness`, reads the same offsets as `read_committed`, and only records that it sees are taken.
+A partition with an open transaction is paused, and the others go on.
 
-**Test.** `test_kafka.py` runs the manual's connector, and now aborts a transaction. `test_an_aborted_record_is_left_out_by_default` is expected to fail.
+**Rejected.** Setting the level in the manual's connector came first, and left every other connector as it was. Refusing those would stop every connector of 0.3. Asking the brokers for transactional producers misses those that have expired.
+
+**Tests.** `test_kafka.py::test_an_aborted_record_is_left_out_by_default` failed before. It and `ConnectLoopTest.anOpenTransactionHoldsUpOnlyItsPartitionAndItsAbortStoresNothing` also hold a transaction open.
+
+**Cost.** Such a connector fetches every record twice. If its admin client's user may not read the topic, the task stops and names the setting.

@@ -4,8 +4,9 @@ Found by an independent model-run test of the connectors. A Spark query did the 
 
 **Cause.** Each checkpoint or epoch was a new writer, which knows only the current names.
 
-**Fix, in part.** `OpenNames` keeps the names from the first row for as long as a subtask or a query runs. If one of them passes to another column, it takes the current names, as before.
+**Fix.** `OpenNames` notes the schema that a job or query began with, and it may use those names by [one rule for names](../../decisions/clients/connectors-follow-names.md).
+Flink keeps that in its checkpoints together with the job's id, so a failover keeps the names, and another job that is restored from it does not. A Spark query that is started again is likewise a new writer.
 
-**Left.** After a failover the job is a new writer, and fails by name until it is changed. No row is lost. Keeping the names in Flink's state would also hold a *changed* job to them.
+**Tests.** `test_a_running_job_carries_on_through_a_rename` in `test_flink.py`, with and without a failover, and `test_a_running_query_carries_on_through_a_rename` in `test_spark.py`, failed before the fix.
 
-**Tests.** `test_a_running_job_carries_on_through_a_rename` in `test_flink.py`, and `test_a_running_query_carries_on_through_a_rename` in `test_spark.py`, failed before the fix. The case with a failover is marked as expected to fail.
+**Cost.** A subtask without rows reads the table at its first checkpoint. A failover before any checkpoint still starts with the current names.

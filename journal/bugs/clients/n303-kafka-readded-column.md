@@ -8,4 +8,4 @@ An independent model-run test of the connectors found it. The fix of [N120](n120
 
 **Test.** `SinkTest.aFormerNameGoesToTheColumnThatTakesIt` failed before, for a drop and for a rename.
 
-**Cost.** One more call for each stream and flush, while producers send former names.
+[N341's fix](n341-kafka-name-taken-after-a-rename.md) has since widened this check to all names.

@@ -8,4 +8,5 @@ An independent model-run test of the connectors found it. The fix of [N115](n115
 
 **Test.** `SinkTest.recordsThatTheSinkChoosesToReadAgainBringNoDroppedTableBack` failed before, after an upgrade and after an election.
 
-**Left.** The quiet table also gets its records that an operator had skipped. Trusting 0.3's commit would end that, but would leave a restored table with a hole, which is worse.
+**Skipped records.** The quiet table also got its records that an operator had skipped. A commit of 0.3 cannot tell those from records that a restore has lost, so the task now stops when it finds one, and the error gives both ways on.
+`aRecordThatWasSkippedUnderTheLastReleaseStaysOut` and `aLossThatIsInDoubtStopsEveryTaskUntilAReset` failed before. The second replaces a test that expected such a table to be filled unasked.

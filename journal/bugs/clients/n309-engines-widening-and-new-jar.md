@@ -9,4 +9,5 @@ Flink's rows by name have no type to check, so a second writer takes those that 
 
 **Tests.** These failed before: `test_a_running_query_sees_a_widening_that_follows_a_drop` in `test_spark.py`, its twin in `test_flink.py`, and `test_a_job_that_the_last_release_submitted_runs_on_this_ones_jar`.
 
-**Left.** A query that still sends a former name fails if another column is then dropped and added again, or if a value needs a later widening. So does one whose `replace` filter has a former name. No row is lost.
+**Since.** The second writer caused [N344](n344-flink-row-function-runs-twice.md). And a query with a former name still failed on a later widening, on a column that was dropped and added again, and on that name in its `replace` filter.
+Both special cases gave way to [one rule for names](../../decisions/clients/connectors-follow-names.md). The three cases of `test_a_query_with_a_former_name_carries_on_through_more` failed before.

@@ -1,12 +1,15 @@
 # N342: A clean election undoes an operator's skip in the Kafka sink
 
-**Found by** an independent model-run test of the connectors' fixes. **It is open.**
+**Found by** an independent model-run test of the connectors' fixes.
 
 The fix of [N302](n302-kafka-election-behind-a-marker.md) caused it, so no release has it. An operator skips records by setting the offsets. A transform then filters out 1,100 records, and the broker restarts while the connector is stopped.
 A quiet table now gets its skipped records. A skipped bad record fails the task again, with its offset back at 0. The Kafka page says that the sink goes on from offsets that were set.
 
 **Cause.** If the last record is compacted away or over 1,000 back, any election has the partition read from its start. Nothing remembers the operator's offset.
 
-**Fix to try.** Keep that offset in the commits, and go back no further for an election unless Kafka's log diverged before it.
+**Fix.** After an election the sink still reads from the start, but takes only records that come after its last one, by offset or by leader.
+Refilling one restored table undid skips in the others in the same way. So commits now keep the operator's offset, and records before it go only to a table that has lost some.
 
-**Test.** `SinkTest.aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone` is expected to fail.
+**Tests.** In `SinkTest`, `aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone` and `refillingOneTableUndoesNoSkipInAnother` failed before.
+
+A table that is restored to before a skip gets its own skipped records, since the backup knows nothing of the skip.

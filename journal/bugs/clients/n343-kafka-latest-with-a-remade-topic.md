@@ -1,11 +1,16 @@
 # N343: With `auto.offset.reset=latest`, the Kafka sink skips a remade topic's first records
 
-**Found by** an independent model-run test of the connectors' fixes. **It is open.**
+**Found by** an independent model-run test of the connectors' fixes.
 
 Release 0.3.0 has it too. A topic was deleted and made again under a running task, which skipped the 100 records that were sent at once. The Kafka page says that such a topic is read from its start.
 
 **Cause.** The deletion revokes the partition, and the sink forgets its topic's id. It comes back without a commit, so `latest` applies, as for any consumer.
 
-**Fix to try.** Say on the page that the setting covers remade topics. Remembering revoked topics' ids would help only while the same task runs.
+**Fix.** A task remembers each topic's first id, and reads any later one from its start. A newer task finds the old topic's stream in the table, and stops until the offsets are set.
+It cannot start over by itself, since a mirror's topic looks the same and would be stored twice.
 
-**Test.** `ConnectLoopTest.aTopicThatIsMadeAgainIsStoredWholeByAConnectorThatStartsAtTheEnd` is expected to fail.
+**Rejected.** Honouring `latest` only while the group has no commit: at a first start, one task's commit would send the others back to the beginning.
+
+**Tests.** `ConnectLoopTest.aTopicThatIsMadeAgainIsStoredWholeByAConnectorThatStartsAtTheEnd` and `SinkTest.aConnectorThatStartsAtTheEndStopsAtATopicThatWasMadeAgainWhileItWasAway` failed before.
+
+If the task is newer and the table never had a record of the old topic, `latest` applies as at a first start.

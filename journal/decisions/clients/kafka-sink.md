@@ -59,7 +59,7 @@ woke with rows in hand and was fenced on all four partitions. An earlier run hun
 ## What it does not cover
 
 - After an unclean leader election, Kafka reuses offsets under the same topic id, and those records are skipped.
-- A record that was refused, or jumped over by moving the offsets forward, is not stored by a later reset once the cursor has passed it.
+- A record that was refused, or jumped over by moving the offsets forward, is not stored by a later reset once the cursor has passed it. [Gaps](kafka-cursors-keep-gaps.md) came later.
 - Records of a deleted topic that had been fetched and not yet sent are dropped with it.
 - A broker whose metadata lags may give the old id after the consumer has read from the new topic. Those records are then stored twice.
   Only the partition's leader is sure to know, and the admin client cannot be told which broker to ask for an id. Connect hands a sink neither the id nor the leader's epoch with a record.

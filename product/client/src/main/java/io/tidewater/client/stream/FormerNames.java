@@ -138,7 +138,7 @@ public final class FormerNames {
                 Object own = value(field, value, leaves);
                 Object other = members.put(field.name(), own);
                 // A producer may send both names for a while.
-                if (other != null && !same(other, own)) {
+                if (other != null && !same(own, other)) {
                     throw ColumnNames.repeated(field.name());
                 }
             }
