@@ -10,6 +10,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import java.util.Map;
@@ -44,6 +45,17 @@ class IdleLogTest {
     @Test
     void rowsLeaveThatAreMergedBeforeTheyArePacked() {
         story.checkpoint();
+
+        assertLogsEmptyInTime();
+    }
+
+    @Test
+    void aMergedFilesBoundsLeaveThoughASnapshotWasMadeBeforeItWasPublished() {
+        var slow = story.when(Story.uploading(ToyLake.METADATA_SUFFIX), Fate.FAILS);
+        var checkpoint = story.client.checkpoint(ORDERS);
+        story.pass(2 * PACK_SECONDS);
+        slow.lift();
+        story.await(checkpoint);
 
         assertLogsEmptyInTime();
     }
@@ -118,12 +130,15 @@ class IdleLogTest {
         String key = object.getKey();
         if (key.contains("/log/")) {
             return LogObject.decode(key, object.getValue()).records().stream()
-                    .anyMatch(record -> record instanceof LogRecord.Append append && append.rows() > 0);
+                    .anyMatch(record -> record instanceof LogRecord.Merged
+                            || (record instanceof LogRecord.Append append && append.rows() > 0));
         }
-        return key.contains("/snapshot")
-                && new Manifest(Snapshot.decode(key, object.getValue()))
-                                .holdings()
-                                .loggedBytes()
-                        > 0;
+        if (!key.contains("/snapshot") || key.endsWith("-elsewhere")) {
+            return false;
+        }
+        var state = new Manifest(Snapshot.decode(key, object.getValue()));
+        return state.holdings().loggedBytes() > 0
+                || state.tablets().stream()
+                        .anyMatch(tablet -> !tablet.generations().merges().isEmpty());
     }
 }

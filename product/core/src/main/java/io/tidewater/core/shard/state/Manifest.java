@@ -190,7 +190,9 @@ public final class Manifest implements LogState {
     private long rowlessAfter(LogRecord record) {
         return switch (record) {
             case LogRecord.Append append -> append.rows() > 0 ? position + 1 : 0;
-            case LogRecord.Packed _, LogRecord.Merged _, LogRecord.Published _, LogRecord.Remove _ -> position;
+            // A merge has the least and greatest values of its files.
+            case LogRecord.Merged _ -> position + 1;
+            case LogRecord.Packed _, LogRecord.Retired _, LogRecord.Published _, LogRecord.Remove _ -> position;
             default -> 0;
         };
     }
