@@ -446,6 +446,7 @@ def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secur
         ("nullif(id, 3) id", {}, 'column "id": a value is required'),
         ("id, array(id * 1000000000) counts", {}, 'column "counts.element": "3000000000" does not fit in int'),
         ("id, cast(x'ff' as string) url", {}, 'column "url": the text is not valid UTF-8'),
+        ("'00501' id", {}, 'column "id": .* would lose its leading zeros'),
         ("id", {"tokn": "x"}, 'there is no option "tokn"'),
         ("id", {"token": "wrong-0123456789abcdef"}, "TidewaterException: .*token"),
         ("id", {"once": ""}, "the option once is empty"),

@@ -126,7 +126,8 @@ public final class TypedRows<H> implements Rows<H> {
             Copier<H> exact = scalar.exact();
             return exact != null && scalar.type().equals(type)
                     ? exact
-                    : (holder, position, column) -> column.append(scalar.value().get(holder, position));
+                    : (holder, position, column) ->
+                            column.append(ValueRules.unlessACode(scalar.value().get(holder, position), type));
         } else if (input instanceof Input.ListOf<H> list && type.kind() == Type.Kind.LIST) {
             return arrays(List.of(list.elements()), List.of(copier(list.element(), children.get(0))));
         } else if (input instanceof Input.MapOf<H> map && type.kind() == Type.Kind.MAP) {

@@ -3,11 +3,14 @@ package io.tidewater.kafka;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Lexer;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A number as a record spelt it. The value rules take it by its digits. */
 final class JsonNumber extends Number {
     private static final long serialVersionUID = 1;
+    private static final BigDecimal MOST_EXACT_DOUBLE = BigDecimal.valueOf(1L << 53);
 
     private final String text;
     private final BigDecimal exact;
@@ -32,6 +35,25 @@ final class JsonNumber extends Number {
     /** What Kafka's converter makes of it. */
     Number converted() {
         return converted;
+    }
+
+    boolean isChanged() {
+        return (converted instanceof Double read && (read.isInfinite() || !read.equals(doubleValue())))
+                || exact.compareTo(new BigDecimal(converted.toString())) != 0;
+    }
+
+    /** What the converter makes of it, and then what a cast gets wrong for that reason. */
+    List<Object> forms() {
+        var forms = new ArrayList<Object>(List.of(converted));
+        if (isChanged()) {
+            forms.add(converted.toString());
+            if (converted instanceof Long) {
+                forms.addAll(List.of(converted.doubleValue(), converted.floatValue()));
+            } else if (exact.abs().compareTo(MOST_EXACT_DOUBLE) > 0) {
+                forms.add(converted.longValue());
+            }
+        }
+        return forms;
     }
 
     @Override

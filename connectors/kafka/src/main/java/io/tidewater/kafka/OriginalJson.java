@@ -10,13 +10,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class OriginalJson {
     private static final JsonFactory FACTORY = new JsonFactory();
 
     private final List<JsonNumber> numbers = new ArrayList<>();
-    private @Nullable Map<Number, SortedSet<JsonNumber>> byConverted;
+    private @Nullable Map<Object, SortedSet<JsonNumber>> byForm;
     private @Nullable String repeated;
 
     private OriginalJson() {}
@@ -123,23 +123,36 @@ final class OriginalJson {
             return restored;
         } else if (original instanceof JsonNumber number && number.converted().equals(value)) {
             return number;
+        } else if (original instanceof JsonNumber number
+                && value instanceof String
+                && number.forms().contains(value)) {
+            return number.toString();
         }
-        return value instanceof Number moved ? findMoved(moved) : value;
+        return value == null || value.equals(original) ? value : findMoved(value);
     }
 
-    /** A transform has moved this number, or made it. */
-    private Number findMoved(Number value) {
-        if (byConverted == null) {
-            byConverted = numbers.stream()
-                    .collect(Collectors.groupingBy(
-                            JsonNumber::converted,
-                            Collectors.toCollection(() -> new TreeSet<>(Comparator.comparing(JsonNumber::exact)))));
+    /** A transform has moved this value, or made it. */
+    private Object findMoved(Object value) {
+        if (byForm == null) {
+            byForm = new HashMap<>();
+            for (JsonNumber number : numbers) {
+                for (Object form : number.forms()) {
+                    byForm.computeIfAbsent(form, first -> new TreeSet<>(Comparator.comparing(JsonNumber::toString)))
+                            .add(number);
+                }
+            }
         }
-        SortedSet<JsonNumber> origins = byConverted.get(value);
-        if (origins != null && origins.size() > 1) {
-            throw new BadRowException("the converter reads both " + origins.first() + " and " + origins.last() + " as "
-                    + value + ", and a transform hides which this was. Send them as strings");
+        SortedSet<JsonNumber> origins = byForm.getOrDefault(value, Collections.emptySortedSet());
+        if (origins.size() == 1 && origins.first().converted().equals(value)) {
+            return origins.first();
         }
-        return origins == null ? value : origins.first();
+        for (JsonNumber number : origins) {
+            if (number.isChanged()) {
+                throw new BadRowException("the converter changes " + number + ", and a transform hides whether " + value
+                        + " came of that. Send such numbers as strings");
+            }
+        }
+        // One of several spellings stays a double, which a string column refuses.
+        return value;
     }
 }

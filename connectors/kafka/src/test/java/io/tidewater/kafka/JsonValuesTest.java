@@ -133,6 +133,22 @@ class JsonValuesTest {
                 .containsExactly(Map.of("moved", new BigDecimal("1.000000000000000001")));
     }
 
+    @Test
+    void aCastOrMovedNumberIsStoredAsItsOwnTextOrRefused() {
+        node.client().createTable(sunk, "s string, d double");
+        topic.write(Map.of("s", "-1"), "{\"s\": 18446744073709551615}".getBytes(UTF_8));
+        topic.write(Map.of("s", "-1"), "{\"moved\": 18446744073709551615}".getBytes(UTF_8));
+        topic.write(Map.of("d", -1.0), "{\"d\": 18446744073709551615}".getBytes(UTF_8));
+        topic.write(Map.of("s", 1.1), "{\"a\": 1.10, \"b\": 1.1}".getBytes(UTF_8));
+        topic.write(Map.of("d", 1.1), "{\"a\": 1.10, \"b\": 1.1}".getBytes(UTF_8));
+        topic.write(Map.of("s", "7"), "{\"s\": 7, \"dropped\": 18446744073709551615}".getBytes(UTF_8));
+
+        assertThat(catchUp()).hasSize(3);
+        assertThat(node.client().scan(sunk).readAll().rows())
+                .map(row -> row.values().toString())
+                .containsExactlyInAnyOrder("[18446744073709551615, null]", "[null, 1.1]", "[7, null]");
+    }
+
     private void send(String line) throws Exception {
         topic.writeJson(line);
         post(posted + "/rows", line);

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * bodies and Python's values once they are read. {@code proof/values/cases.jsonl} is the table of their results.
  */
 public final class ValueRules {
+    private static final Pattern LEADING_ZERO = Pattern.compile("[-+]?0\\d");
+
     private ValueRules() {}
 
     /** Whether a column of one kind takes some values of another. Each value must still fit. */
@@ -48,6 +51,17 @@ public final class ValueRules {
                 || kind == Kind.FLOAT
                 || kind == Kind.DOUBLE
                 || kind == Kind.DECIMAL;
+    }
+
+    /** For a value whose input declares its type. Text such as 00501 is then no number. */
+    public static Object unlessACode(Object value, Type to) {
+        if (value instanceof String text
+                && isNumber(to.kind())
+                && LEADING_ZERO.matcher(text).lookingAt()) {
+            throw new BadRowException("the input declares " + Lexer.show(text) + " to be text, and as a " + to
+                    + " it would lose its leading zeros: give the table a string column, or cast the input's");
+        }
+        return value;
     }
 
     /** The value in the class that the type is given in. A number keeps its class, and {@link Numbers} fits it. */

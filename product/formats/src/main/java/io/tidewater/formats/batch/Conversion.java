@@ -9,13 +9,11 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.rows.Values;
 import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.schema.Type.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * {@link ValueRules} converts each value.
  */
 public final class Conversion {
-    private static final Pattern LEADING_ZERO = Pattern.compile("[-+]?0\\d");
 
     private final Budget budget;
     private final boolean declared;
@@ -142,14 +139,7 @@ public final class Conversion {
     }
 
     private Object unlessACode(Object value, Type to) {
-        if (declared
-                && value instanceof String text
-                && ValueRules.isNumber(to.kind())
-                && LEADING_ZERO.matcher(text).lookingAt()) {
-            throw new BadRowException("the input declares " + Lexer.show(text) + " to be text, and as a " + to
-                    + " it would lose its leading zeros: give the table a string column, or cast the input's");
-        }
-        return value;
+        return declared ? ValueRules.unlessACode(value, to) : value;
     }
 
     private static long slotsIn(Column column) {
