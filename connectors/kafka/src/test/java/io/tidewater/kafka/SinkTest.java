@@ -464,6 +464,26 @@ class SinkTest {
         assertThat(ids(table)).containsExactly(0L, 1L, 5L);
     }
 
+    @Test
+    @ExpectedToFail(value = "a commit lists only 200 tables", withExceptions = MultipleFailuresError.class)
+    void aLossThatKafkaCannotFillStopsTheTaskThoughTwoHundredOtherTablesWereWrittenSince() {
+        loseFromTwoToFive();
+        writeTwoHundredOtherTables();
+        topic.expireBefore(3);
+
+        assertSoftly(
+                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
+    }
+
+    private void writeTwoHundredOtherTables() {
+        // Stands for the other tables' records.
+        var commit = topic.fetchCommits(List.of(topic.partition)).get(topic.partition);
+        var bookmark = Bookmark.of(
+                commit, topic.cluster, topic.fetchIds(Set.of("clicks")).get("clicks"));
+        upTo(200).forEach(n -> bookmark.ledger().put(TableName.parse("other.t" + n), topic.end));
+        topic.note = bookmark.toCommit(topic.cluster, topic.end).metadata();
+    }
+
     private void loseFromTwoToFive() {
         topic.writeIds(0, 2);
         worker().catchUp();
@@ -589,12 +609,7 @@ class SinkTest {
         topic.writeIds(0, 2);
         topic.write(null);
         worker().catchUp();
-        // Stands for the other tables' records.
-        var commit = topic.fetchCommits(List.of(topic.partition)).get(topic.partition);
-        var bookmark = Bookmark.of(
-                commit, topic.cluster, topic.fetchIds(Set.of("clicks")).get("clicks"));
-        upTo(200).forEach(n -> bookmark.ledger().put(TableName.parse("other.t" + n), topic.end));
-        topic.note = bookmark.toCommit(topic.cluster, topic.end).metadata();
+        writeTwoHundredOtherTables();
         client.dropTable(table);
         topic.writeIds(2, 3);
         var _ = catchThrowable(worker()::catchUp);
