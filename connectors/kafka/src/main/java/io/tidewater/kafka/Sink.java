@@ -359,7 +359,7 @@ final class Sink implements AutoCloseable {
                     + " connector's offsets past that leader's records");
         }
         if (!(broken instanceof BrokenRun.TableIsBehind behind)) {
-            return reached.searchFromStart();
+            return broken instanceof BrokenRun.OffsetsReused ? reached.searchFromStart() : reached;
         }
         long earliest = fetchEarliest(partition);
         if (behind.wentBack && behind.cursor < earliest) {

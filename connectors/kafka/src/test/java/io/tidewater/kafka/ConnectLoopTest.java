@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.kafka.FakeConsumer.Rebalance;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -178,7 +179,7 @@ class ConnectLoopTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"nothing", "rebalance", "restart"})
+    @ValueSource(strings = {"nothing", "rebalance", "restart", "minutes"})
     void anOpenTransactionHoldsUpOnlyItsPartitionAndItsAbortStoresNothing(String meanwhile) {
         IntStream.range(0, 9).forEach(_ -> write(() -> "common"));
         FakeTopic held = brokers.topics.getFirst();
@@ -192,6 +193,15 @@ class ConnectLoopTest {
         switch (meanwhile) {
             case "rebalance" -> rebalanceFirstTopic(workers.getFirst());
             case "restart" -> restart(0);
+            case "minutes" -> {
+                nanos += Duration.ofMinutes(2).toNanos();
+                workers.getFirst().loop.step();
+                workers.getFirst().requestCommit();
+                workers.getFirst().loop.step();
+                assertThat(held.committed)
+                        .as("it asks again, but not from the start")
+                        .isEqualTo(1);
+            }
             default -> {}
         }
 
