@@ -1,4 +1,4 @@
-"""This release replaces 0.3 one node at a time, under the load of old and new clients."""
+"""This release replaces 0.3 one node at a time, through kills and under the load of old and new clients."""
 
 import subprocess
 from uuid import uuid4
@@ -31,6 +31,14 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.launcher = launcher
         frail.start_node(number, QUICKER)
 
+    def crash(number: int, launcher: str) -> None:
+        """The other node replays its logs, and it then replays the other's."""
+        frail.nodes[number].kill()
+        frail.nodes[number].wait()
+        load.await_progress()
+        frail.launcher = launcher
+        frail.start_node(number, QUICKER)
+
     def commit_a_part() -> set[int]:
         """Its record has more at the next level."""
         with tidewater.connect(frail.urls[0]) as client:
@@ -44,6 +52,8 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
     with steady_load(frail, release(FORMAT_3) if old_clients else ROOT) as load:
         replace(0, LAUNCHER)
         commit_a_part()
+        crash(1, old)
+        crash(0, LAUNCHER)
         looks.clear()
         wait_until(lambda: len(looks) > 2 * 55, "both nodes to have looked at the level for longer than it waits")
         # The old node reads all that the new one has written.
@@ -64,5 +74,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         assert frail.nodes[1].wait(PATIENCE_S) == 1
         assert "the cluster is at level 4, and this release knows levels up to 3" in frail.log()
 
-    refused = subprocess.run([old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False)
+    refused = subprocess.run(
+        [old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False, timeout=PATIENCE_S
+    )
     assert refused.returncode == 1 and b"upgrade Tidewater" in refused.stderr

@@ -8,7 +8,6 @@ import pytest
 
 from tidewater import Client, ErrorCode, TidewaterError
 
-NODES = 1
 ROWS = 160_000
 FRAMES = {
     "columns": lambda: pa.table({f"is_{at}": pa.repeat(True, ROWS) for at in range(100)}),

@@ -12,7 +12,6 @@ import pytest
 
 from tidewater import Client, TidewaterError
 
-NODES = 1
 ID = 1234567890123456789
 
 

@@ -18,6 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * Every way of writing uses one place twice, for the same rows and for others, with drawn events in between. Each answer is judged
@@ -60,6 +62,7 @@ class DrawnRepeatsTest {
     }
 
     private Http http = new Http("");
+    private boolean restarted;
 
     @Test
     void nothingIsAcknowledgedUnlessStoredAndNothingStoredIsDenied(@TempDir Path dir) throws IOException {
@@ -76,9 +79,23 @@ class DrawnRepeatsTest {
             together(stories, Story::begin);
             together(stories, Story::repeat);
             node.close();
+            restarted = true;
             http = new Http(cluster.startNode().address());
             together(stories, Story::repeat);
             together(stories, Story::end);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A committed part is remembered without the schema in which it was read",
+            withExceptions = AssertionFailedError.class)
+    void aCommittedPartIsConfirmedAfterAFloatIsWidened(@TempDir Path dir) throws IOException {
+        try (var cluster = new TestCluster(dir, Map.of())) {
+            http = new Http(cluster.startNode().address());
+            var story = new Story("drawn.widened", Way.COMMITTED_PART, List.of(Event.WIDEN));
+            story.begin();
+            assertThat(story.write(0, FIRST)).isEqualTo(STORED);
         }
     }
 
@@ -150,11 +167,14 @@ class DrawnRepeatsTest {
                     .containsExactlyInAnyOrderElementsOf(ids);
         }
 
+        /** As the table of repeats in docs/guarantees.md has it, but for the expected failure above. */
         private boolean mayBeForgotten() {
+            boolean followed = ids.size() > 2;
             return switch (way) {
                 case POST, STAGED_PART -> false;
                 case COMMITTED_PART -> events.contains(Event.WIDEN);
-                case STREAM_ROUTE, STREAM_CALL, COMMIT_ROUTE, COMMIT_CALL, REPLACEMENT -> ids.size() > 2;
+                case STREAM_ROUTE, STREAM_CALL -> followed && restarted;
+                case COMMIT_ROUTE, COMMIT_CALL, REPLACEMENT -> followed;
             };
         }
 
