@@ -1,5 +1,5 @@
 # How scripts/test runs its suites: $slots at a time, each with a log of its own, and one line when it ends.
-# shellcheck shell=bash disable=SC2154 # slots, words and no_skips are the caller's
+# shellcheck shell=bash disable=SC2154 # cores, slots, words and no_skips are the caller's
 
 logs=target/test-logs
 rm -rf "$logs"
@@ -7,6 +7,12 @@ mkdir -p "$logs"
 preparing=()
 queue=()
 chosen=0
+alone=()
+
+# A suite that is judged by the clock has this many cores to itself, if that leaves as many for the others.
+OWN_CORES=8
+alone_job=
+shared_cores=
 
 # Job control gives each suite a process group to stop it by, and keeps SIGINT from being ignored in it.
 stop_suites() {
@@ -36,12 +42,52 @@ run_logged() {
   fi
 }
 
-start() {
-  while [[ $(jobs -pr | wc -l) -ge $slots ]]; do sleep 0.2; done
-  echo "started $1"
+# launch CORES NAME COMMAND...: on any core if none is named.
+launch() {
+  echo "started $2"
   set -m
-  run_logged "$@" </dev/null &
+  {
+    if [[ -n $1 ]]; then taskset -pc "$1" "$BASHPID" >/dev/null; fi
+    run_logged "${@:2}"
+  } </dev/null &
   set +m
+}
+
+cores_are_reserved() {
+  [[ -n $alone_job ]] && grep -qx "$alone_job" <<<"$(jobs -pr)"
+}
+
+has_a_free_slot() {
+  local taken
+  taken=$(jobs -pr | wc -l)
+  if cores_are_reserved; then taken=$((taken - 1 + slots * OWN_CORES / cores)); fi
+  [[ $taken -lt $slots ]]
+}
+
+start() {
+  until has_a_free_slot; do sleep 0.2; done
+  if cores_are_reserved; then launch "$shared_cores" "$@"; else launch "" "$@"; fi
+}
+
+# One a line, or none if processes cannot be bound to them.
+usable_cores() {
+  local list
+  list=$(LC_ALL=C taskset -pc $$ 2>/dev/null) && list=${list##* } && taskset -c "$list" true 2>/dev/null || return 0
+  tr , '\n' <<<"$list" | awk -F - '{ for (core = $1; core <= $NF; core++) print core }'
+}
+
+# It comes first, while nothing else runs.
+start_alone() {
+  local usable
+  usable=$(usable_cores)
+  if [[ -n $usable && $cores -ge $((2 * OWN_CORES)) ]]; then
+    shared_cores=$(tail -n "+$((OWN_CORES + 1))" <<<"$usable" | paste -sd , -)
+    launch "$(head -n "$OWN_CORES" <<<"$usable" | paste -sd , -)" "${alone[@]}"
+    alone_job=$!
+  else
+    launch "" "${alone[@]}"
+    wait $! || true
+  fi
 }
 
 is_chosen() {
@@ -79,6 +125,13 @@ suite() {
   if is_chosen "$1"; then enqueue "$(seconds_of "$1")" "$@"; fi
 }
 
+# undisturbed_suite NAME COMMAND...: the one suite that shares no core with another.
+undisturbed_suite() {
+  is_chosen "$1" || return 0
+  chosen=$((chosen + 1))
+  alone=("$@")
+}
+
 # divisible_suite NAME FUNCTION ARGUMENT...: each part runs as FUNCTION K N ARGUMENT...
 divisible_suite() {
   is_chosen "$1" || return 0
@@ -93,6 +146,7 @@ divisible_suite() {
 
 run_suites() {
   local line
+  if [[ ${#alone[@]} -gt 0 ]]; then start_alone; fi
   [[ ${#queue[@]} -gt 0 ]] || return 0
   while read -r _ line; do eval "start $line"; done < <(printf '%s\n' "${queue[@]}" | sort -s -k 1,1rn)
 }

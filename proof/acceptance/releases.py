@@ -3,6 +3,8 @@
 import fcntl
 import shutil
 import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -26,7 +28,9 @@ def release(commit: str) -> Path:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir()
             subprocess.run(["tar", "-xm", "-C", folder], input=archive.stdout, check=True)
-            subprocess.run([folder / "scripts/build"], env={**CLEAN_ENV, "TIDEWATER_SKIP_CACHES": "1"}, check=True)
+            subprocess.run(
+                [folder / "scripts/build"], env={**CLEAN_ENV, "TIDEWATER_SKIP_CACHES": "1"}, stdout=2, check=True
+            )
     return folder
 
 
@@ -35,4 +39,5 @@ def jdk_tool(name: str) -> Path:
 
 
 if __name__ == "__main__":
-    print(release(FORMAT_2), release(FORMAT_3))
+    with ThreadPoolExecutor() as builders:
+        print(*builders.map(release, [FORMAT_3] if "--last" in sys.argv else [FORMAT_2, FORMAT_3]), sep="\n")

@@ -173,6 +173,9 @@ class Cluster:
         with (self.folder / f"{STORE}.log").open() as trail:
             return late_writes(trail)
 
+    def has_raised_its_level(self) -> bool:
+        return any(b"is now at level" in (self.folder / f"{name}.log").read_bytes() for name in self.nodes)
+
     def old_nodes(self) -> list[str]:
         return [name for name in self.nodes if self._builds[name] != self._build]
 

@@ -59,6 +59,8 @@ NOT_FOR_OLD_BUILDS = {"false successes", "stranger", "copy", "clock ahead", "clo
 CALM_SECONDS = 10
 SLOW_BUCKET_SECONDS = 8
 RECOVERY_SECONDS = 60
+FAULTS_AT_EACH_LEVEL = 2  # once the last node has been replaced
+LEVEL_SECONDS = 120
 # More than the quick `retention` and `history`, so that a node that trusted its clock would delete at once.
 CLOCK_ERROR_SECONDS = 30
 OTHER_SETTINGS = ["retention=1s", "merge-age=1s", "pack-interval=5s", "gather=20ms", "merges-per-version=1"]
@@ -113,6 +115,7 @@ class Faults:
         upgrade_at = recorder.now() + (self._upgrade_after or inf)
         kinds = [(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]
         kinds = [(each, 0 if each in QUICK else CALM_SECONDS) for each in self._only] or kinds
+        since_the_roll = 0
         for fault, calm in kinds[self._one_round] if self._one_round else cycle(kinds):
             # It waits until all serve, or a slow machine would see faults and no work.
             self.await_service(RECOVERY_SECONDS)
@@ -121,13 +124,30 @@ class Faults:
             node = self._placer() if fault.endswith(AT_THE_PLACER) else random.choice(self._nodes)
             if recorder.now() > upgrade_at and (old := self._cluster.old_nodes()):
                 fault, node = "roll" if self._cluster.rolls else "upgrade", old[0]
-                upgrade_at += self._upgrade_after or inf
             elif fault in NOT_FOR_OLD_BUILDS and self._cluster.old_nodes():
                 continue
             self._record(fault, node)
+            if fault == "roll":
+                upgrade_at = recorder.now() + (self._upgrade_after or inf)
+            if self._cluster.rolls and not self._one_round and not self._cluster.old_nodes():
+                since_the_roll += 1
+                if since_the_roll == FAULTS_AT_EACH_LEVEL + 1:
+                    self._await_the_next_level()
+                if since_the_roll > 2 * FAULTS_AT_EACH_LEVEL:
+                    break
         # On a slow machine the time may be up first.
         while old := self._cluster.old_nodes():
             self._record("roll" if self._cluster.rolls else "upgrade", old[0])
+
+    def _await_the_next_level(self) -> None:
+        """There is none if both builds know the same."""
+        recorder = self._client.recorder
+        began = recorder.now()
+        while not self._cluster.has_raised_its_level() and recorder.now() < began + LEVEL_SECONDS:
+            if not self._client.pause(2):
+                return
+        if self._cluster.has_raised_its_level():
+            recorder.note("level_raised")
 
     def _placer(self) -> str:
         """Any node while none is named, as in an older build."""

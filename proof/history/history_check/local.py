@@ -45,7 +45,7 @@ def main() -> int:
     else:
         settings.append(f"history={history_seconds}s")
         settings += ["merges-per-version=6"] if quick else []  # so that look-ups meet merges without a version
-    if quick and not old_build:
+    if quick and not options.upgrade_from:
         settings.append("rewrite-wait=1s")  # or a schema change would take half of --most-wait
     if quick and not options.flood:
         settings.append("workers=3")  # so that checkpoints queue
@@ -72,9 +72,10 @@ def main() -> int:
         terms = Terms(0.1, 0.1, history_seconds, options.most_wait, from_first_release, options.busy_machine)
         load = replace(
             load_in(options, merges_soon=quick),
-            until_stopped=bool(options.every_fault),
+            until_stopped=bool(options.every_fault or options.roll_from),
             batch_jobs=not options.upgrade_from,
-            prunes=not old_build,
+            prunes=not options.upgrade_from,
+            repeats_parts=not old_build,
             vault=LocalVault(cluster) if options.backups else None,
         )
         try:

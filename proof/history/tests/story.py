@@ -86,6 +86,8 @@ class Story(dict[str, Event]):
         self._expire_rows()
         self._post_rows()
         self._restore()
+        self._add("rule", "rule", {"rule": "gains_columns", "value": False}, {"value": False})
+        self._add("recommit", "recommit", PRUNED, error("no_such_part"))
         self._add("placers", "placers", {}, {"placers": ["b"], "named": ["b"]})
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
@@ -293,7 +295,15 @@ class Story(dict[str, Event]):
 
     def _append(self, name: str, batch: list[int], offset: int, reply: Json, **notes: Any) -> None:
         number, count, _, digest = batch
-        place = {"stream": "s", "life": 0, "writer": "old", "token": 1, "offset": offset, "sequence": number}
+        place = {
+            "stream": "s",
+            "tablet": 0,
+            "life": 0,
+            "writer": "old",
+            "token": 1,
+            "offset": offset,
+            "sequence": number,
+        }
         contents = {"batch": number, "count": count, "digest": digest, "cursor": f"cursor-{number}", "spoiled": False}
         self._add(name, "append", TABLE | place | contents | notes, reply)
 

@@ -106,6 +106,15 @@ LIES: list[tuple[str, str, Lie]] = [
     ("OffsetsAreExact", "the cursor is stale", reopens(cursor="cursor-2")),
     ("OffsetsAreExact", "an old token is acknowledged", replies("fenced append", {"result": "appended"})),
     ("RepliesMatchTheirCalls", "another call's reply", says("first copy", next_offset=5)),
+    ("RepeatsAreConfirmed", "the last batch is forgotten", replies("second copy", error("commit_forgotten"))),
+    ("RulesStayAsSet", "a late copy undoes a change", says("rule", value=True)),
+    ("PartsAreCommittedOnce", "a late copy is committed", replies("recommit", {"result": "appended"})),
+    ("MisleadingVersionsAreWithheld", "a receipt is misread", says("version", misread="nulls passed")),
+    (
+        "MisleadingVersionsAreWithheld",
+        "a receipt has older files",
+        lambda story: story["resumed"].reply["receipt"].update(metadata_location="v-3o-2"),
+    ),
     ("OneRequestKeepsItsOrder", "a batch overtakes", replies("second copy", error("offset_gap"))),
     ("StreamsAreListedExactly", "a stream is left out", says("streams", streams=[])),
     ("StreamsAreListedExactly", "an old offset", says("streams", streams=[{"name": "s", "next_offset": 2}])),
@@ -309,6 +318,40 @@ def test_only_a_fault_excuses_an_upload_that_lands_after_its_sweep(began: int, e
     story["leftovers"].reply["late"] = {"objects/000/1/1-rows.pack": 30}
     story["fault"] = Event("fault", began, ended, {"fault": "slow bucket"})
     assert (failed(story) == []) == passes
+
+
+@pytest.mark.parametrize(("objects", "passes"), [(3, True), (50, False)])
+def test_a_busy_machine_excuses_only_a_few_late_uploads(objects: int, passes: bool) -> None:
+    story = Story()
+    story["start"].request["busy_machine"] = True
+    story["leftovers"].reply["late"] = {f"objects/000/1/{index}-rows.pack": 30 for index in range(objects)}
+    assert (failed(story) == []) == passes
+
+
+@pytest.mark.parametrize(("epoch", "passes"), [(0, True), (1, False)])
+def test_only_another_owner_may_have_forgotten_an_earlier_batch(epoch: int, passes: bool) -> None:
+    story = Story()
+    story["first copy"].reply = error("commit_forgotten")
+    story["first owner"] = replace(story["owner"], sent=1.6, done=1.7, reply=story["owner"].reply | {"epoch": epoch})
+    assert (failed(story) == []) == passes
+
+
+@pytest.mark.parametrize(("rivals_revision", "passes"), [(5, False), (6, True)])
+def test_only_a_later_change_excuses_a_forgotten_change_of_a_rule(rivals_revision: int, passes: bool) -> None:
+    story, request = Story(), {"namespace": "web", "from_revision": 5, "retention": None}
+    story["change"] = Event("set_default_retention", 5, 9, request, error("commit_forgotten"))
+    made = {"result": "namespace", "rules": {"revision": rivals_revision}}
+    story["rival"] = Event("set_default_retention", 1, 2, request | {"retention": {"column": "at"}}, made)
+    assert (failed(story) == []) == passes
+
+
+@pytest.mark.parametrize("stock", [True, False])
+def test_the_catalog_may_give_a_misleading_version_only_to_icebergs_java_library(stock: bool) -> None:
+    story = Story()
+    story["first checkpoint"].reply["receipt"]["withheld"] = True
+    story["first version"].reply["misread"] = "nulls passed"
+    story["first look-up"].request["stock"] = stock
+    assert bool(failed(story)) == stock
 
 
 def test_an_expired_receipt_may_be_unreadable() -> None:

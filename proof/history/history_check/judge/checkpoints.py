@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from history_check.judge.cases import Cases, never_differs, never_falls
 from history_check.judge.facts import Facts, Read, Table
 from history_check.judge.frontier import Frontier
-from history_check.record import UNKNOWN_OUTCOMES, UNREADABLE, Event, Json
+from history_check.record import OLD_FILES, UNKNOWN_OUTCOMES, UNREADABLE, Event, Json
 
 
 def checkpoint_covers_earlier_writes(facts: Facts) -> Cases:
@@ -64,6 +64,31 @@ def stock_filters_keep_their_rows(facts: Facts) -> Cases:
             wanted = [entry for entry in event.reply["batches"] if entry[0] == event.reply["picked"]]
             found = event.reply["picked_batches"]
             yield None if found == wanted else f"{event} gave {found} with a filter, and {wanted} without"
+
+
+def misleading_versions_are_withheld(facts: Facts) -> Cases:
+    """docs/readers.md: neither a checkpoint nor the catalog gives PyIceberg a version that it would filter wrongly."""
+    reads = facts.of("version", "rows")
+    misread = {each.request["metadata_location"]: each.reply["misread"] for each in reads if each.reply.get("misread")}
+    offers = [
+        (each, each.reply)
+        for each in facts.of("lookup", "version") + facts.of("pinned", "version")
+        if each.request.get("stock")
+    ]
+    offers += [
+        (each, each.reply["receipt"]) for each in facts.of("checkpoint", "progress") if each.reply.get("receipt")
+    ]
+    # A dropped column marks a version too, and turns nobody away.
+    pruned = {each.request["table_id"] for each in facts.of("put")}
+    for event, version in offers:
+        if event.sent > facts.upgraded and not version.get("withheld"):
+            location = version["metadata_location"]
+            marked = OLD_FILES in location and version["table_id"] not in pruned
+            yield (
+                f"{event} gave {location}: {misread.get(location, 'it has older files')}"
+                if marked or location in misread
+                else None
+            )
 
 
 def versions_never_change(facts: Facts) -> Cases:

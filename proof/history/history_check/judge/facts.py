@@ -123,6 +123,13 @@ class Facts:
     def of(self, kind: str, outcome: str | None = None) -> list[Event]:
         return [event for event in self._kinds[kind] if outcome is None or event.outcome == outcome]
 
+    @cached_property
+    def upgraded(self) -> float:
+        """From when no node was of an earlier release."""
+        return max(
+            (each.done for each in self.of("fault") if each.request["fault"] in ("roll", "upgrade")), default=-inf
+        )
+
     def table_of(self, event: Event) -> Table:
         return self.tables[event.request["table_id"]]
 

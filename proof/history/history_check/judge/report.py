@@ -11,6 +11,7 @@ from history_check.judge import (
     history,
     posts,
     removals,
+    repeats,
     restores,
     service,
     transactions,
@@ -35,6 +36,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         writes.reads_never_go_back,
         writes.offsets_are_exact,
         writes.replies_match_their_calls,
+        repeats.repeats_are_confirmed,
         writes.one_request_keeps_its_order,
         writes.streams_are_listed_exactly,
         writes.lower_epochs_are_fenced,
@@ -51,6 +53,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.receipts_stay_readable,
         checkpoints.stock_readers_can_read,
         checkpoints.stock_filters_keep_their_rows,
+        checkpoints.misleading_versions_are_withheld,
         checkpoints.versions_never_change,
         checkpoints.since_gives_exactly_the_new_rows,
         checkpoints.base_never_goes_back,
@@ -77,6 +80,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         service.one_creation_wins,
         service.listings_are_complete,
         service.schema_changes_stick,
+        repeats.rules_stay_as_set,
         service.only_live_data_remains,
     ],
     "6. A transaction's rows are stored with its cursor, or not at all": [
@@ -84,6 +88,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         transactions.cursors_match_commits,
         transactions.fenced_commits_store_nothing,
         transactions.last_commits_are_remembered,
+        repeats.parts_are_committed_once,
         transactions.jobs_handle_each_row_once,
     ],
     "7. Rows and values leave only when asked for": [
@@ -197,6 +202,7 @@ def _coverage(facts: Facts) -> list[str]:
             for down in facts.of("all_down")
             for read in facts.of("version", "rows")
         ),
+        "of them misread, and so to be withheld": sum(1 for event in facts.of("version") if event.reply.get("misread")),
         "steps by the Python client": sum(1 for event in facts.events if event.node == PYTHON_CLIENT),
         "snapshots": len(snapshots),
         "of them by maintenance": sum(1 for snapshot in snapshots.values() if snapshot["operation"] == "replace"),
@@ -208,8 +214,12 @@ def _coverage(facts: Facts) -> list[str]:
         "changes of placer seen": sum(old != new for old, new in pairwise(placers)),
         "times that two were placers at once": sum(len(e.reply["placers"]) > 1 for e in facts.of("rival_placers")),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
+        "columns brought": len(
+            {(e.request["table"], name) for e in facts.of("post", "appended") for name in e.request.get("brings", [])}
+        ),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),
         "uploads left that landed after their sweep": sum(len(e.reply.get("late", [])) for e in facts.of("leftovers")),
+        "levels raised": len(facts.of("level_raised")),
         "broken for good": len(facts.of("broken")),
         "splits": len({event.request["shard"] for event in facts.of("split_shard", "done")}),
         "changes of owner seen": len(claims) - len({shard for shard, _ in claims}),

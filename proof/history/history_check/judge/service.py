@@ -9,6 +9,7 @@ from history_check.judge.facts import Facts
 from history_check.record import MALFORMED, UNKNOWN_OUTCOMES, Event, Json
 
 # What a well-formed request of this load may be answered, besides an unknown outcome.
+# `RepeatsAreConfirmed` and `LastCommitsAreRemembered` judge each `commit_forgotten`.
 ANSWERS = {
     "create_table": {"table", "table_exists", "no_such_table"},
     "describe_table": {"table", "no_such_table"},
@@ -40,12 +41,17 @@ ANSWERS = {
     "commit": {"appended", "transaction_fenced", "commit_forgotten"},
     "post": {"appended", "key_reused", "no_such_table"},
     "status": {"status"},
+    "describe_namespace": {"namespace"},
+    "set_default_retention": {"namespace", "schema_conflict", "commit_forgotten"},
 }
 OF_PRUNED_TABLES = {
     "hold": {"opened"},
     "put_part": {"part", "bad_rows", "schema_conflict"},  # its columns may have changed
     "put_copy": {"appended", "schema_conflict", "stream_fenced", "transaction_fenced", "commit_forgotten"},
     "put": {"appended", "schema_conflict", "transaction_fenced"},
+    "part_copy": {"appended", "schema_conflict"},
+    # A late copy finds its number taken.
+    "recommit": {"no_such_part", "schema_conflict", "transaction_fenced", "commit_conflict", "commit_forgotten"},
     "survey": {"survey"},
     "tally": {"count"},
     "overdue": {"count"},
@@ -58,6 +64,7 @@ OF_PRUNED_TABLES = {
 ANSWERS |= OF_PRUNED_TABLES
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these
 BACKLOG_SECONDS = 5  # in which the store works off the requests that a fault held up
+MOST_LATE_PER_FAULT = 10  # about what a node has in flight
 TRIGGERS = ("seal", "compact", "watch")
 
 
@@ -192,7 +199,9 @@ def only_live_data_remains(facts: Facts) -> Cases:
     for event in facts.of("leftovers"):
         keys, waited = event.reply["keys"], event.done - event.sent
         yield f"{len(keys)} objects remain {waited:.0f} s after the last drop, such as {keys[:3]}" if keys else None
-        for key, unix_time in {} if terms["busy_machine"] else event.reply["late"].items():
+        if len(late := event.reply["late"]) > MOST_LATE_PER_FAULT * max(1, len(facts.of("fault"))):
+            yield f"{len(late)} objects landed after their sweeps, such as {sorted(late)[:3]}"
+        for key, unix_time in {} if terms["busy_machine"] else late.items():
             at = unix_time - terms["at_millis"] / 1000
             held_up = any(fault.sent < at < fault.done + BACKLOG_SECONDS for fault in facts.of("fault"))
             yield None if held_up else f"{key} remains, and landed at {at:.3f} with no fault to hold it up"

@@ -147,12 +147,6 @@ def replies_match_their_calls(facts: Facts) -> Cases:
         if "writer" in event.request:
             end = event.request["offset"] + event.request["count"]
             yield None if event.reply.get("next_offset") == end else f"{event} got {event.reply}, but ends at {end}"
-    # An earlier release does not confirm a repeat once the columns have changed.
-    if not any(event.request["fault"] in ("roll", "upgrade") for event in facts.of("fault")):
-        for event in facts.of("append", "commit_forgotten"):
-            own = (each for each in facts.of("append") if each.request.get("writer") == event.request["writer"])
-            passed = any(each.request["batch"] > event.request["batch"] and each.sent < event.done for each in own)
-            yield None if passed or event.request["spoiled"] else f"{event}, its writer's last batch, got {event.reply}"
 
 
 def one_request_keeps_its_order(facts: Facts) -> Cases:

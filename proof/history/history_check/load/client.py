@@ -115,12 +115,18 @@ class Client:
         return random.choice(self.wire.nodes), draw < 0.6
 
     def fetch(
-        self, kind: str, request: Json, path: str, body: Json | bytes | None, parse: Callable[[bytes], Json]
+        self,
+        kind: str,
+        request: Json,
+        path: str,
+        body: Json | bytes | None,
+        parse: Callable[[bytes], Json],
+        headers: Json | None = None,
     ) -> Json:
         """Tries a route other than the calls once, through any node."""
         node = random.choice(self.wire.nodes)
         event = self.recorder.begin(kind, request, node)
-        reply = self.wire.send(node, path, body, parse)
+        reply = self.wire.send(node, path, body, parse, headers)
         self.recorder.finish(event, reply)
         return reply
 

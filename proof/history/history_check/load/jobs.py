@@ -38,6 +38,7 @@ class Access:
 def receipt_reply(receipt: "tidewater.Receipt") -> Json:
     fields = {name: getattr(receipt, name) for name in ("table", "table_id", "metadata_location", "published")}
     fields["metadata_location"] = receipt.metadata_location.removeprefix(WITHHELD)
+    fields["withheld"] = receipt.metadata_location.startswith(WITHHELD)
     until = {"readable_until_millis": receipt.readable_until.timestamp() * 1000}
     return {"result": "progress", "receipt": fields | until}
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from history_check.load.client import Client
+from history_check.load.columns import draw_value
 from history_check.load.rows import describe_batch, make_rows, next_batch_id
 from history_check.load.tables import Table
 from history_check.load.wire import Wire
@@ -15,6 +16,9 @@ from history_check.record import Json, outcome
 
 # Few enough that they are all well within `key-retention`.
 REPEATED = 30
+BROUGHT = [("amount", "long"), ("text", "string"), ("flag", "boolean")]
+BATCHES_FOR_A_COLUMN = 1500
+MOST_BROUGHT = 8  # docs/columns.md: more than 10 would have to wait
 
 
 @dataclass
@@ -75,10 +79,21 @@ def _new_post(table: Table, key: str | None, spoil: bool = False) -> Post:
     """In the record it is the one batch of a stream of its own."""
     batch = next_batch_id()
     rows = make_rows(batch, random.choice([1, 2, 5]), table.schemas[-1])
+    brought = _bring_columns(batch, rows) if table.gains_columns else []
     if spoil:
         rows[-1]["part"] = None
     place = {"stream": f"post-{batch}", "life": 0, "token": None, "offset": 0}
-    return Post(table.request("post", key=key, **place, **describe_batch(batch, rows, spoil)), rows)
+    return Post(table.request("post", key=key, brings=brought, **place, **describe_batch(batch, rows, spoil)), rows)
+
+
+def _bring_columns(batch: int, rows: list[Json]) -> list[str]:
+    """Posts of about one time bring the same new column, as rivals."""
+    number = min(batch // BATCHES_FOR_A_COLUMN, MOST_BROUGHT - 1)
+    kind, type_name = BROUGHT[number % len(BROUGHT)]
+    name = f"{kind}_brought{number}"
+    for row in random.sample(rows, random.randint(1, len(rows))):
+        row[name] = draw_value({"name": name, "type": type_name})
+    return [name]
 
 
 def _posted(content: bytes) -> Json:

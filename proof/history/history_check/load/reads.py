@@ -74,18 +74,25 @@ def list_tables(client: Client, namespace: str) -> Json:
 def look_up(client: Client, table: str, fresh: bool) -> Json:
     whole = random.random() < 0.8
     path = _catalog_path(table, fresh) + ("" if whole else "?snapshots=refs")
-    return client.fetch("lookup", {"table": table, "fresh": fresh, "whole": whole}, path, None, _loaded)
+    return _load(client, "lookup", {"table": table, "fresh": fresh, "whole": whole}, path)
 
 
 def look_up_after_a_merge(client: Client, table: Table) -> None:
     """Only if the table's one tablet has a merge that is in no version yet."""
     if merges := client.call(table.request("read_tablet", tablet=0)).get("merges"):
         request = table.request("lookup", merged=merges[-1]["to"])
-        client.fetch("merged_lookup", request, _catalog_path(table.name, fresh=False), None, _loaded)
+        _load(client, "merged_lookup", request, _catalog_path(table.name, fresh=False))
 
 
 def look_up_pinned(client: Client, receipt: Json) -> Json:
-    return client.fetch("pinned", receipt, _catalog_path(pinned_name(receipt), fresh=False), None, _loaded)
+    return _load(client, "pinned", receipt, _catalog_path(pinned_name(receipt), fresh=False))
+
+
+def _load(client: Client, kind: str, request: Json, path: str) -> Json:
+    """As Iceberg's Java library, or as a stock reader from which some versions are withheld."""
+    stock = random.random() < 0.4
+    reader = {"X-Client-Version": "PyIceberg 0.10" if stock else "Apache Iceberg 1"}
+    return client.fetch(kind, request | {"stock": stock}, path, None, _loaded, reader)
 
 
 def count_passes(client: Client) -> Json:

@@ -19,6 +19,7 @@ class Table:
     tablets: int
     partition_by: list[str] = field(default_factory=list)
     most_noise_bytes: int = 0  # if set, each row's text is up to this much that cannot be compressed
+    gains_columns: bool = False
     id: str = field(default_factory=lambda: str(uuid.uuid4()))
     schemas: list[Json] = field(default_factory=lambda: [{"type": "struct", "fields": FIRST_FIELDS}])
 
@@ -50,6 +51,9 @@ def create(client: Client, table: Table) -> Table:
     reply = client.call(table.creation())
     if outcome(reply) != "table":
         raise RuntimeError(f"cannot create {table.name}: {reply}")
+    if table.gains_columns:
+        change = {"kind": "gain_columns", "on": True}
+        client.call(table.request("change_table", from_schema_id=0, from_revision=0, change=change))
     return table
 
 
@@ -62,15 +66,17 @@ def change_schema(client: Client, table: Table) -> None:
     known = table.schemas
     fields = [dict(column) for column in known[-1]["fields"]]
     narrow = [column for column in fields if wider_type(column)]
+    note = {}
     if narrow and random.random() < 0.5:
         column = random.choice(narrow)
+        note["widens"] = column["type"]
         column["type"] = wider_type(column)
     elif len(fields) < MOST_COLUMNS:
         fields.append(new_column(fields))
     else:
         return
     schema = {"type": "struct", "fields": fields}
-    client.call(table.request("alter_table", from_schema_id=len(known) - 1, schema=schema))
+    client.call(table.request("alter_table", from_schema_id=len(known) - 1, schema=schema), note)
     definition = describe(client, table).get("definition")
     if definition and definition["id"] == table.id:
         table.schemas = definition["schemas"]

@@ -4,16 +4,17 @@ import importlib.metadata
 import importlib.util
 import multiprocessing
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any
 
 from history_check.load import bucket
 from history_check.load.client import Client
 from history_check.load.rows import summarize
-from history_check.record import NO_REPLY, UNREADABLE, Json
+from history_check.record import NO_REPLY, OLD_FILES, UNREADABLE, Json
 
 Summarizer = Callable[[Any], list[list[int]]]  # of an Arrow table
+NEVER_SENT = {"long": 0, "string": "'never'", "date": "'2999-01-01'", "timestamp": "'2999-01-01T00:00:00'"}
 
 
 def _by_row(rows: Any) -> list[list[int]]:
@@ -51,10 +52,12 @@ class VersionReader:
         """Records nothing."""
         return self._pool.submit(_survey, receipt["metadata_location"], self._properties or {}, surveyor).result()
 
-    def ids_in_files(self, store: str, folders: str) -> set[int]:
+    def ids_in_files(self, store: str, folders: str, spared: Collection[str]) -> set[int]:
         """Of every data file in the folders whose names start so, whether or not a version reaches it."""
         keys = [key for key in self.list_objects(store) if f"/tables/{folders}" in key and key.endswith(".parquet")]
-        return self._pool.submit(bucket.ids_in, keys, self._properties or {}).result()
+        return self._pool.submit(
+            bucket.ids_in, [key for key in keys if key not in spared], self._properties or {}
+        ).result()
 
     def close(self) -> None:
         self._pool.shutdown()
@@ -75,9 +78,25 @@ def _rows(location: str, properties: dict[str, str], summarizer: Summarizer) -> 
         rows = table.scan().to_arrow()
         batch = random.choice(rows["batch"]).as_py() if len(rows) else 0
         picked = table.scan(f"batch = {batch}").to_arrow()
+        misread = _misreading(table, rows)
     except Exception as failure:  # noqa: BLE001 - recorded, and judged by its kind
         return _failed(failure)
-    return {"result": "rows", "batches": summarizer(rows), "picked": batch, "picked_batches": summarizer(picked)}
+    filtered = {"picked": batch, "picked_batches": summarizer(picked), "misread": misread}
+    return {"result": "rows", "batches": summarizer(rows)} | filtered
+
+
+def _misreading(table: Any, rows: Any) -> str | None:
+    """`!=` must pass no null, but PyIceberg passes every row of a file that lacks the column."""
+    first = {field.field_id for field in table.schemas()[min(table.schemas())].fields}
+    added = [
+        each for each in table.schema().fields if each.field_id not in first and str(each.field_type) in NEVER_SENT
+    ]
+    if not added or (OLD_FILES not in table.metadata_location and random.random() < 0.5):
+        return None
+    name = added[-1].name
+    where = f"{name} != {NEVER_SENT[str(added[-1].field_type)]}"
+    found, wanted = len(table.scan(where, ("batch", name)).to_arrow()), len(rows) - rows[name].null_count
+    return None if found == wanted else f"{where} gave {found} rows, not {wanted}"
 
 
 def _survey(location: str, properties: dict[str, str], surveyor: Callable[[list[Json]], Json]) -> Json:

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import ssl
 from collections import deque
 from collections.abc import Callable
@@ -12,11 +13,8 @@ from history_check.record import MALFORMED, NO_REPLY, Json
 # Long enough for a request to sit out a frozen node's pause and hear what it says on waking.
 TIMEOUT_SECONDS = 60
 
-
 WITHHELD = "checkpoint-again://"
-
-# Look-ups read only metadata, so they ask as the reader that the catalog gives the most versions to.
-HEADERS = {"Content-Type": "application/json", "X-Client-Version": "Apache Iceberg 1"}
+_WITHHELD_LOCATION = re.compile(rf'("metadata_location"\s*:\s*"){WITHHELD}'.encode())
 
 
 class Wire:
@@ -24,7 +22,7 @@ class Wire:
         self.nodes = nodes
         self.token = token
         self.ca_file = ca_file
-        self._headers = HEADERS | ({"Authorization": f"Bearer {token}"} if token else {})
+        self._headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
         self._tls = ssl.create_default_context(cafile=ca_file)
         self._idle: dict[str, deque[http.client.HTTPConnection]] = {node: deque() for node in nodes}
 
@@ -50,8 +48,8 @@ class Wire:
             return {"result": NO_REPLY, "message": type(failure).__name__}
         self._idle[node].append(connection)
         try:
-            # The judges know a version by its location. No filter of theirs is on a changed column.
-            content = content.replace(f'"{WITHHELD}'.encode(), b'"')
+            # The judges know a version by its plain location.
+            content = _WITHHELD_LOCATION.sub(rb'"withheld":true,\1', content)
             return parse(content) if response.status == 200 else _error(json.loads(content))
         except (ValueError, LookupError, TypeError, AttributeError):
             return {"result": MALFORMED, "message": f"{response.status} {content[:200]!r}"}

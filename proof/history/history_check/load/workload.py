@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from history_check.load import checkpoints, library, reads, tables
+from history_check.load import checkpoints, library, reads, rules, tables
 from history_check.load.actors import Actors
 from history_check.load.backups import Drill, Vault
 from history_check.load.checkpoints import Ticket
@@ -63,6 +63,7 @@ class Load:
     until_stopped: bool = False  # `seconds` then only paces the splits
     batch_jobs: bool = True  # an older build has no positions, transactions or posts
     prunes: bool = True  # nor can it remove rows or columns
+    repeats_parts: bool = True  # committed parts are remembered only from level 4
     vault: Vault | None = None
 
 
@@ -83,6 +84,9 @@ class Workload:
             self._table("hashed", 1, ["bucket(2, batch)", "truncate(32, place)"]),
             self._table("wide", 5),
         ]
+        for table in self._busy[1:3]:
+            table.gains_columns = load.batch_jobs
+        self._ruled = [Table(f"{self._namespace}.ruled", 2, schemas=[rules.SCHEMA])] if load.prunes else []
         # Never checkpointed under load, so its rows live in the log, in packs and in background merges.
         self._unhurried = self._table("unhurried", 3)
         # Checkpointed only all at once, which makes passes copy pages from packs.
@@ -93,7 +97,7 @@ class Workload:
         self._unread = self._table("unread", 1)
         # Written only by batch jobs.
         self._outputs = [self._table("output", 1), self._table("wide_output", 3, ["part"])] if load.batch_jobs else []
-        self._pruning = Pruning(client, self._namespace, self._versions) if load.prunes else None
+        self._pruning = Pruning(client, self._namespace, self._versions, load.repeats_parts) if load.prunes else None
         self._pruned = self._pruning.tables if self._pruning else []
         self._poster = Poster(client, [*self._busy, self._unhurried])
         self._large_job = ByLibrary(client)
@@ -119,7 +123,7 @@ class Workload:
             reader=self._versions.describe(),
             **vars(terms),
         )
-        for table in [*self._all(), *self._pruned]:
+        for table in [*self._all(), *self._pruned, *self._ruled]:
             self._actors.start(f"creating {table.name}", partial(tables.create, client, table))
         if not self._actors.settle(settle_seconds):
             return
@@ -134,9 +138,12 @@ class Workload:
         for table in self._all():
             self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
         if self._pruning:
-            self._pruning.conclude(self._actors, self._store.url if self._store and self._load.erasure else None)
+            self._pruning.conclude(self._actors)
         self._actors.start("a merge that nobody waits for", self._walk_away)
         if self._actors.settle(settle_seconds) & slow.settle(3 * settle_seconds):
+            if self._pruning and self._store and self._load.erasure:
+                self._pruning.await_erasure(self._actors, self._store.url, self._store.late_writes)
+                self._actors.settle(RETENTIONS_TO_CLEAN_UP * self._store.retention_seconds + settle_seconds)
             self._actors.start("dropping the tables", self._drop_all)
             if self._actors.settle(settle_seconds) and self._store:
                 self._await_empty(self._store, settle_seconds)
@@ -187,6 +194,7 @@ class Workload:
             "look-ups after merges", 1, 4, partial(reads.look_up_after_a_merge, self._client, self._unread)
         )
         self._actors.repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
+        self._actors.repeat("asking for a tablet's claim", 1, 0.1, self._ask_for_a_claim)
         self._actors.repeat("schema changes", 1, 2, self._change_schema)
         self._actors.repeat("rival creations", 1, 6, self._contest_a_name)
         self._actors.repeat("dropping and creating", 1, 10, self._recycle)
@@ -202,6 +210,9 @@ class Workload:
             self._actors.repeat("posts", 3, 0.5, self._poster.post)
         if self._pruning:
             self._pruning.start(self._actors)
+        for table in self._ruled:
+            for steward in rules.stewards(self._client, table, f"{self._namespace}_ruled"):
+                self._actors.repeat("changing a rule", 1, 3, steward.step)
         if self._load.ballast:
             self._actors.repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
@@ -348,6 +359,10 @@ class Workload:
         for node in self._client.wire.nodes:
             self._client.spawn(partial(self._client.attempt, request, at=node))
 
+    def _ask_for_a_claim(self) -> None:
+        table = self._draw_any()
+        self._client.impatiently(Client.attempt, table.request("read_tablet", tablet=random.randrange(table.tablets)))
+
     def _recycle(self) -> None:
         old = self._recycled
         ticket = checkpoints.seal(self._client, old)
@@ -426,7 +441,7 @@ class Workload:
         client.insist(partial(reads.scan, client, table.name, True))
 
     def _drop_all(self) -> None:
-        for table in [*self._all(), *self._pruned, self._abandoned]:
+        for table in [*self._all(), *self._pruned, *self._ruled, self._abandoned]:
             self._client.call(table.request("drop_table"))
 
     def _await_empty(self, store: OwnStore, spare_seconds: float) -> None:

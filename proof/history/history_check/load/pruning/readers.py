@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import partial
 
@@ -10,9 +11,7 @@ from history_check.load import checkpoints, reads, tables
 from history_check.load.pruning import marked
 from history_check.load.pruning.subject import Subject
 from history_check.load.versions import VersionReader
-from history_check.record import Event, Json, outcome
-
-OLD_FILES = "v-3o-"  # docs/readers.md: stock readers may misread such a version
+from history_check.record import OLD_FILES, Event, Json, outcome
 
 
 class Readers:
@@ -48,12 +47,12 @@ class Readers:
             self._read.append(receipt | {"done": event.done})
         return whole
 
-    def await_erasure(self, store: str, streamed: set[int]) -> None:
+    def await_erasure(self, store: str, streamed: set[int], late_writes: Callable[[], Collection[str]]) -> None:
         """Rows that have gone must leave the data files. Only streamed ones count: a spare part may keep others."""
         kept = {each for group in self._client.insist(self.scan)["groups"] for each in group["ids"]}
         location = tables.describe(self._client, self._table)["receipt"]["metadata_location"]
         folders = location.rpartition("/")[0].rpartition("/")[2].partition("-")[0]
-        while (found := self._versions.ids_in_files(store, folders)) & streamed - kept:
+        while (found := self._versions.ids_in_files(store, folders, late_writes())) & streamed - kept:
             time.sleep(5)
         if kept and not found:
             raise RuntimeError(f"the search found no row of {self._table.name}, and so proves nothing")

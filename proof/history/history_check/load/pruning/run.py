@@ -1,6 +1,7 @@
 """Starts each table's writers, administrators and readers."""
 
 import random
+from collections.abc import Callable, Collection
 from functools import partial
 
 from history_check.load.actors import Actors
@@ -14,13 +15,13 @@ from history_check.load.versions import VersionReader
 
 
 class Pruning:
-    def __init__(self, client: Client, namespace: str, versions: VersionReader) -> None:
+    def __init__(self, client: Client, namespace: str, versions: VersionReader, repeats_parts: bool) -> None:
         self._client = client
         self.tables = [
             Table(f"{namespace}.pruned", 1, schemas=[marked.SCHEMA]),
             Table(f"{namespace}.wide_pruned", 3, ["tag"], schemas=[marked.SCHEMA]),
         ]
-        subjects = (Subject(client, table) for table in self.tables)
+        subjects = (Subject(client, table, repeats_parts) for table in self.tables)
         self._teams = [(each, Readers(each, versions), Keeper(each)) for each in subjects]
 
     def start(self, actors: Actors) -> None:
@@ -34,18 +35,20 @@ class Pruning:
             actors.repeat(f"changing {name}", 1, 10, keeper.change_the_table)
             actors.repeat(f"reading {name}", 1, 1, partial(self._client.impatiently, _read, readers))
 
-    def conclude(self, actors: Actors, store: str | None) -> None:
-        """With a store, it waits for the removed rows to leave that."""
+    def conclude(self, actors: Actors) -> None:
         for subject, readers, keeper in self._teams:
-            actors.start(
-                f"the last read of {subject.table.name}", partial(self._conclude, subject, readers, keeper, store)
-            )
+            actors.start(f"the last read of {subject.table.name}", partial(self._conclude, readers, keeper))
 
-    def _conclude(self, subject: Subject, readers: Readers, keeper: Keeper, store: str | None) -> None:
+    def _conclude(self, readers: Readers, keeper: Keeper) -> None:
         keeper.await_expiry()
         self._client.insist(readers.scan)
-        if store:
-            readers.await_erasure(store, subject.streamed)
+
+    def await_erasure(self, actors: Actors, store: str, late_writes: Callable[[], Collection[str]]) -> None:
+        for subject, readers, _ in self._teams:
+            actors.start(
+                f"erasing rows of {subject.table.name}",
+                partial(readers.await_erasure, store, subject.streamed, late_writes),
+            )
 
 
 def _read(_: Client, readers: Readers) -> None:
