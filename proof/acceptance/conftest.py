@@ -1,4 +1,5 @@
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -54,3 +55,15 @@ def minio(tmp_path):
 def frail(tmp_path, pytestconfig):
     """Only its store is running: the test starts the nodes."""
     yield from running(FrailCluster(tmp_path, pytestconfig.getoption("minio")))
+
+
+@pytest.fixture
+def elsewhere(tmp_path: Path) -> Iterator[FrailCluster]:
+    """A second store, with a bucket of the same name."""
+    other = FrailCluster(tmp_path / "elsewhere", on_minio=False)
+    other.directory.mkdir()
+    try:
+        other.start()
+        yield other
+    finally:
+        other.stop()

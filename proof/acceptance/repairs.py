@@ -1,6 +1,7 @@
 """What the tests of lost logs and of restores do to a cluster."""
 
 import json
+import shutil
 import signal
 import urllib.error
 import urllib.request
@@ -87,8 +88,16 @@ def await_heartbeats(cluster: FrailCluster) -> None:
     wait_until(have_changed_twice, "heartbeats")
 
 
-def put_back(cluster: FrailCluster, objects: dict[str, bytes]) -> None:
-    """Leaves exactly these."""
+def forget_landmarks(cluster: FrailCluster) -> None:
+    """As if the nodes came back on empty disks."""
+    for folder in cluster.directory.glob("*/landmarks"):
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def put_back(cluster: FrailCluster, objects: dict[str, bytes], witnessed: bool = False) -> None:
+    """Leaves exactly these, and unless it is `witnessed`, nothing on the nodes' disks that shows more."""
+    if not witnessed:
+        forget_landmarks(cluster)
     delete(cluster, cluster.keys(""))
     for key, content in objects.items():
         cluster.on_object("PUT", key, content)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
+from pyiceberg.catalog.rest import RestCatalog
 
 from frail import FrailCluster
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S
@@ -204,3 +205,26 @@ def test_no_value_of_a_lost_column_shows_in_the_next_one_that_is_added(frail: Fr
     assert b"stage it again" in errors
     assert post(frail, f"{undone}/scan", b"{}")["code"] == "no_such_table"
     assert post(frail, f"{kept}/scan", b"{}")["note"] == "kept"
+
+
+def test_a_restores_first_receipt_is_right_for_columns_that_only_another_tablet_remembered(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    with connect(frail) as client:
+        client.create_table(TABLE, {"id": "int64", "secret": "string"}, tablets=2)
+        with client.stream(TABLE, AWAY) as stream:
+            stream.append([{"id": 1, "secret": "hidden"}])
+        client.checkpoint(TABLE)
+        with lost_from_the_log(frail):
+            client.add_column(TABLE, "score", "int64")
+            client.drop_column(TABLE, "secret")
+
+    frail.run("restore", "--from", "s3://lake/frail", "--store", NEW, "--yes")
+
+    serve(frail, NEW)
+    with connect(frail) as client:
+        pinned = client.checkpoint(TABLE).pinned_name
+    table = RestCatalog("tidewater", uri=f"{frail._node()}/iceberg", **frail._store()).load_table(pinned)
+    assert table.scan(row_filter="score != 5").to_arrow().num_rows == 0
+    assert table.scan(snapshot_id=table.metadata.current_snapshot_id).to_arrow().to_pylist() == [
+        {"id": 1, "score": None}
+    ]

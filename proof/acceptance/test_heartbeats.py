@@ -10,7 +10,6 @@ import pytest
 from conftest import running
 from frail import FrailCluster, StoreRequest, behave
 from harness import answers, wait_until
-from known import known, the_fault
 from test_buckets import TWO
 
 
@@ -47,9 +46,7 @@ def test_a_node_whose_heartbeat_is_refused_does_not_start(frail: FrailCluster) -
     assert "the store refuses this node's heartbeat" in frail.log()
 
 
-@pytest.mark.parametrize(
-    "status", [500, pytest.param(None, marks=known("a node cannot know that a write which succeeded will land again"))]
-)
+@pytest.mark.parametrize("status", [500, None])
 def test_a_stopped_nodes_late_heartbeats_do_not_make_a_bucket_look_like_a_copy(
     frail: FrailCluster, status: int | None
 ) -> None:
@@ -81,6 +78,5 @@ def test_a_stopped_nodes_late_heartbeats_do_not_make_a_bucket_look_like_a_copy(
     node = frail.nodes[0] = frail.launch_node(0)
     wait_until(lambda: node.poll() or answers(f"{frail.urls[0]}/readyz"), "a verdict")
 
-    with the_fault():
-        assert "is a copy" not in frail.log()
+    assert "is a copy" not in frail.log()
     assert node.poll() is None

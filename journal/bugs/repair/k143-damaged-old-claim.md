@@ -13,3 +13,4 @@
 **Cost.** One read for each claim that a shard keeps.
 
 **Left.** A table whose home has lost its newest version without trace still fails its scans until the loss is accepted. The command mends that, and serving the table would hide lost rows.
+A node that restarts on its disk now [notices that loss](../../decisions/log/landmarks.md), and names the command.

@@ -1,6 +1,6 @@
-# K2: a log that loses its newest objects just as every node dies is served as healthy
+# K2, K107: a log that loses its newest objects just as every node dies is served as healthy
 
-Reasoned in [short-logs.md](../../decisions/log/short-logs.md), and reproduced by an independent model-run test of the operator's tools. **It is still open.**
+Reasoned in [short-logs.md](../../decisions/log/short-logs.md), and reproduced by an independent model-run test of the operator's tools. **It is still open where the nodes lose their disks too.**
 
 **How it showed.** The node was killed within a heartbeat of three appends, and two log objects were deleted. It came back healthy with 3 of 4 rows.
 
@@ -20,7 +20,7 @@ a loss that takes the newest objects, as a restore or a lagging replica does, ta
 | peers | They are dead too. While one lives it already bears witness |
 | clients | The writer may have ended after its acknowledgement, and a new node cannot wait for a client that may never have existed. Nor may a writer's word shut a shard: a wrong offset looks the same, and would stop other people's tables |
 
-The first two would make the case rarer and would not remove it. Neither was built. Any true fix needs storage that outlives both the nodes and the store, which is a second store.
+The first two would make the case rarer and would not remove it. Neither was built at first. Any true fix needs storage that outlives both the nodes and the store, which is a second store.
 
 This was tried on a real node with two buckets. Three of five appends changed nothing but their own log. After a kill, with both buckets wound back by one append, the node was healthy
 with 5 of 6 rows. The writer's next append got `offset_gap` and its ticket `bad_ticket`, so a client that holds evidence is told. One that holds none cannot be.
@@ -29,4 +29,6 @@ with 5 of 6 rows. The writer's next append got `offset_gap` and its ticket `bad_
 ([N6](n6-tokens-and-tickets-after-a-restore.md)). A writer that is still running gets `offset_gap`, and one that opens its stream gets the true offset.
 An operator who knows of the loss can run `restore`. The guarantees now state it as an assumption.
 
-**Test.** `test_known_restores.py`, which is expected to fail.
+**The disk as a witness** was built later, since most nodes do come back on their disks: see [the decision](../../decisions/log/landmarks.md).
+
+**Tests.** `test_witnesses.py`. The case without disks is in `test_known_restores.py`, and is expected to fail.

@@ -16,3 +16,5 @@ After a loss, a node compares a pinned version's schemas with the table's.
 **Cost.** One more look-up for each such part, if the table's columns have ever changed.
 
 **Left.** The Java client and the command line of 0.3 do not make this check.
+Keeping field ids from being used again would not help them, since a batch has only the schema's number and its columns in order.
+A node cannot tell such a batch from a sound one, so it would have to refuse every old client's parts for that table. Taking the lost schemas back from the table's Iceberg files would help only where those survive, and was not tried.

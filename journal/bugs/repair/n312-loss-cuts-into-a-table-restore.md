@@ -1,4 +1,4 @@
-# N312: After a loss that cut into a table's restore, jobs doubled or skipped their rows
+# N312, N351, N352: After a loss that cut into a table's restore, jobs doubled or skipped their rows
 
 **Found by** an independent model-run test of the fixes of backup and restore.
 
@@ -6,8 +6,15 @@
 
 **Cause.** A restore logs the rows at the home and the offsets at each tablet, and mismatches were found only by generations.
 
-**Fix.** A tablet whose restoring mark disagrees with its home's has its streams stopped, by `accept-loss` and by `restore`. It needs the mark, and so level 4.
+**A first fix that failed** compared the tablets' marks, once in `accept-loss` and again in `restore`, with other cases in each. A second test found what that missed:
+`restore --yes` with the home cut, a tablet in the home's own shard (N351), a tablet whose creation was lost too (N352), and all of level 3.
 
-**Still open.** If the home's log is the one that was cut, `restore --yes` leaves the other tablets open at offsets whose rows are gone. `verify` reports the table. We first blamed the test, but an append there was really taken. That case is expected to fail.
+**Fix.** `TornRestore` is one rule for both commands, and asks for proof. Offsets are trusted only if the home shows that it has the rows, and the tablet's log is whole or shows that it outlasted the restore.
+At level 4 that proof is the cleared mark, and the restore's cursor now says that there was one. At level 3 it is a later writer. A home that lacks the rows keeps a stopped `restore-` transaction, by which a killed `accept-loss` knows the table again.
+A whole restore names each half-restored table. It asks for no `--yes` for one, since a habit of giving that would hide true losses.
 
-**Test.** `test_a_loss_that_parts_a_restored_tables_rows_from_its_offsets_stops_its_streams`, seen failing without the fix.
+**Test.** `TornRestoreTest` cuts both logs at every pair of positions, at both levels, for `restore`, `accept-loss` and a killed `accept-loss`. Seven of its twelve cases failed before.
+
+**Cost.** For a table that was restored at level 3, any later loss in a tablet's shard stops that tablet's streams, unless a writer has used it since.
+
+**Left.** Nothing shows the tear if the `restore-` transaction was deleted and a tablet then loses its creation. At level 3, the same goes for a home that loses the transaction's opening, if the other tablets have only keys of posts and have taken rows since.

@@ -13,5 +13,10 @@ No fix was built. These were considered:
 | Refuse old MinIO by its version | S3 has no standard way to ask for it, and other stores may have the fault |
 | Fence by agreement among the nodes, or by leases | It is another design. Nodes would need durable state or true clocks |
 
+A second look tried the version on a real MinIO of 2025-01-20 with four drives. Its `Server` header is only `MinIO`, and its admin and metrics routes deny a caller without rights of their own, which a node's policy lacks.
+Its health route does show the write quorum, so several drives can be told from one. But refusing those would refuse every mended release too.
+
+A read-back cannot end it either. The deposed owner reads back its own bytes, and by then they have replaced the link that led to its heir's rows. A fence that survives an overwrite needs keys that no two writers share, which is another log format.
+
 **Test.** `KnownStoreTroubleTest.aDeposedOwnersLateWriteBreaksNoPromiseOnAStoreThatIgnoresItsCondition` is expected to fail. The simulator stops at the replaced claim,
 so it shows that nothing else stops the write, and not which rows would be lost.

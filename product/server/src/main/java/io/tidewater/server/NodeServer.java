@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import io.tidewater.core.control.buckets.Endpoints;
+import io.tidewater.server.cache.DiskLandmarks;
+import io.tidewater.core.port.Landmarks;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.ExecutorScheduler;
@@ -102,12 +105,17 @@ public final class NodeServer implements AutoCloseable {
             opened.push(s3);
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
+            var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
+            if (!settings.get(Options.BUCKET_MOVED)) {
+                endpoints.requireUnmixed();
+            }
+            endpoints.record();
             s3.keepWarm();
             return new Storage(
                     buckets,
                     s3.scheduler(NodeThreads::halt),
                     s3::endpoint,
-                    s3.region(),
+endpoints.name(), s3.region(),
                     s3::urlToRead,
                     s3::headersToRead);
         });
@@ -125,7 +133,7 @@ public final class NodeServer implements AutoCloseable {
                         new MemoryBucket(),
                         new ThreadScheduler("store", NodeThreads::halt),
                         _ -> Optional.empty(),
-                        "none",
+"memory", "none",
                         null,
                         null));
     }
@@ -135,7 +143,7 @@ public final class NodeServer implements AutoCloseable {
             Bucket bucket,
             ExecutorScheduler scheduler,
             IntFunction<Optional<URI>> endpoints,
-            String region,
+String nameOfEndpoints, String region,
             @Nullable BiFunction<String, Duration, Optional<String>> signer,
             @Nullable ReadSigner readSigner) {}
 
@@ -170,7 +178,12 @@ public final class NodeServer implements AutoCloseable {
         own(exposure.keepCurrent(address, listener, connections));
         Supplier<HttpOptions> towardsPeers = () -> exposure.towardsPeers(address);
         directory = directoryOf(settings, address);
+        Landmarks landmarks = storage.bucket().buckets().clusterId()
+                .<Landmarks>map(id -> own(new DiskLandmarks(directory.resolve("landmarks"), id, storage.nameOfEndpoints())))
+                .orElse(Landmarks.NONE);
         var cache = own(openCache(settings, directory));
+        // No thread of the node's may wait for the disk.
+        var _ = landmarks.recalled();
         var peers = new PeerLinks(own(new HttpTransport(towardsPeers)), own(new HttpTransport(towardsPeers)));
         var store = new RetryingStore(storage.bucket(), storeThread);
         var lake = new IcebergLake(
@@ -196,7 +209,7 @@ public final class NodeServer implements AutoCloseable {
                         peers,
                         lake,
                         cache,
-                        RowFormats::decode));
+                        RowFormats::decode).with(landmarks));
         node.start().join();
 
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));

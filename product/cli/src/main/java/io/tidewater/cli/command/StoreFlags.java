@@ -1,5 +1,6 @@
 package io.tidewater.cli.command;
 
+import io.tidewater.core.control.buckets.Endpoints;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.core.control.buckets.ClusterBuckets;
@@ -46,7 +47,9 @@ public final class StoreFlags {
         try (S3Store s3 = open(terminal);
                 var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
             var buckets = new ClusterBuckets(s3.stripes(), s3::beside);
-            return user.apply(buckets, new RetryingStore(buckets.open(), scheduler));
+            var objects = new RetryingStore(buckets.open(), scheduler);
+            new Endpoints(s3.stripes(), s3::endpoint).requireUnmixed();
+            return user.apply(buckets, objects);
         }
     }
 

@@ -39,6 +39,7 @@ final class Heartbeats {
             .thenComparingLong(beat -> beat.status().beat());
 
     private static final int READ_COPIES = 2;
+    private static final int ENDED_RUNS_KEPT = 200;
 
     private final ObjectStore store;
     private final Scheduler loop;
@@ -47,6 +48,7 @@ final class Heartbeats {
     private final AtomicLongArray beatsTaken;
     private final Queue<CompletableFuture<?>> underWay = new ConcurrentLinkedQueue<>();
     private long nextFurtherCopiesNanos;
+    private volatile @Nullable String run;
 
     /** Until then a write that was given up may still land. */
     private volatile long inDoubtUntilNanos;
@@ -66,6 +68,7 @@ final class Heartbeats {
 
     /** Succeeds once a copy that peers read is stored. On the loop. */
     CompletableFuture<Void> write(NodeStatus status, int restarts, Heartbeat.@Nullable Contest contest) {
+        run = status.run();
         var reach = new HeartbeatCopies(
                 IntStream.range(0, beatsTaken.length())
                         .mapToObj(beatsTaken::get)
@@ -104,6 +107,9 @@ final class Heartbeats {
     CompletableFuture<Void> withdraw(String address) {
         if (beatsTaken.length() == 1) {
             return delete(address);
+        }
+        if (run != null) {
+            underWay.add(noteEndOf(run));
         }
         CompletableFuture<Void> ended = Futures.allOf(underWay.toArray(CompletableFuture[]::new));
         return loop.cancelAfter(timing.failureTimeout(), ended)
@@ -154,7 +160,22 @@ final class Heartbeats {
                         failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
                                 ? Futures.completed(Optional.empty())
                                 : Futures.failed(failure))
-                .thenComposeAsync(last -> last.map(keep).orElseGet(Futures::done), loop);
+                .thenComposeAsync(last -> {
+                    if (last.isPresent() && beatsTaken.length() > 1) {
+                        var _ = noteEndOf(last.get().status().run());
+                    }
+                    return last.map(keep).orElseGet(Futures::done);
+                }, loop);
+    }
+
+    /** Even a write that succeeded may land again, and a run's heartbeats that do so must not pass for signs of life. */
+    private CompletableFuture<?> noteEndOf(String endedRun) {
+        return Futures.all(IntStream.range(0, beatsTaken.length())
+                .mapToObj(Keys::endedRunsIn)
+                .map(folder -> store.overwrite(folder + loop.wallMillis() + "-" + endedRun, new byte[0])
+                        .thenCombine(store.list(folder), (_, keys) -> keys.subList(0, Math.max(0, keys.size() - ENDED_RUNS_KEPT)))
+                        .thenCompose(store::delete))
+                .toList());
     }
 
     /**

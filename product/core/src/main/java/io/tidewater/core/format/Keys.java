@@ -67,6 +67,11 @@ public final class Keys {
         return bucket == 0 ? NODES : MIRRORS + bucket + "/" + NODES;
     }
 
+    /** Each key in it is a time, a dash and a run of a node that has ended. */
+    public static String endedRunsIn(int bucket) {
+        return MIRRORS + bucket + "/left/";
+    }
+
     public static boolean isHeartbeat(String key) {
         return key.startsWith(NODES) || key.startsWith(SPARE_NODES);
     }

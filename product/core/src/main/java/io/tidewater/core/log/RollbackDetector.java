@@ -60,10 +60,14 @@ final class RollbackDetector {
     private long anchoredNanos;
     private final long beganNanos;
     private final boolean hasMoved;
+    private final LongFunction<CompletableFuture<Void>> linkCheck;
     private @Nullable Long firstStoredNanos;
 
     /** The link was there after the segment's first object was, so that object bears witness from now on. */
     private volatile boolean linkSeen;
+
+    /** A reading that no write waited for has missed the link. */
+    private volatile boolean linkInDoubt;
 
     /** The state ends with the segment's link. What lies before that was checked before the link counted. */
     RollbackDetector(Environment env, LogState state) {
@@ -76,7 +80,10 @@ final class RollbackDetector {
                 .segment()
                 .folderOf(shard)
                 .equals(state.folder());
-        this.anchor = new Witness(state.position(), state.position() - 1, checkOfLink(state));
+        this.linkCheck = checkOfLink(state);
+        LogFolder folder = state.folder();
+        this.anchor = new Witness(
+                state.position(), state.position() - 1, hasMoved ? end -> checkMove(folder, end) : linkCheck);
         this.beganNanos = env.loop().nanoTime();
         this.anchoredNanos = beganNanos;
         recent.add(anchor);
@@ -86,10 +93,13 @@ final class RollbackDetector {
     void stored(LogObject object, byte[] bytes) {
         if (firstStoredNanos == null) {
             firstStoredNanos = env.loop().nanoTime();
-            if (hasMoved && hasStoodEmpty()) {
-                // Now, since the bucket that the log has left may be down by its next write. That meets any failure
-                // again.
-                var _ = anchor.check().apply(object.position());
+            if (hasMoved) {
+                // Now, since the bucket that the log has left may be down by its next write.
+                noted(linkCheck.apply(object.position())).whenComplete((_, failure) -> {
+                    if (failure != null && TidewaterException.from(failure) instanceof Broken) {
+                        linkInDoubt = true;
+                    }
+                });
             }
         }
         int offset = bytes.length - Envelope.OVERHEAD_BYTES;
@@ -117,8 +127,9 @@ final class RollbackDetector {
                         recent.reversed().stream(), Stream.of(due ? anchor : newest))
                 .distinct()
                 .map(earlier -> earlier.check().apply(newest.position()));
+        CompletableFuture<Void> link = linkInDoubt && !linkSeen ? noted(linkCheck.apply(newest.position())) : Futures.done();
         return env.loop()
-                .resume(Futures.allOf(Stream.concat(readings, Stream.of(requireLiveIncarnation()))
+                .resume(Futures.allOf(Stream.concat(readings, Stream.of(link, requireLiveIncarnation()))
                         .toArray(CompletableFuture[]::new)))
                 .thenRun(() -> {
                     recent.removeIf(earlier -> earlier.position() <= landedEarlier);
@@ -144,18 +155,13 @@ final class RollbackDetector {
         });
     }
 
-    /**
-     * A predecessor may have written the link, so it is known by what it says and not by its bytes. One in a bucket that the
-     * log has left may be slow to read. So it is read only if the segment has stood empty, as it does while its owner is paused.
-     * Silence is no consent, so writes then wait for that bucket. An accepted loss leaves a marker in every other bucket.
-     */
+    /** A predecessor may have written the link, so it is known by what it says and not by its bytes. */
     private LongFunction<CompletableFuture<Void>> checkOfLink(LogState state) {
         LogPlace place = state.chain().placeOf(state.position());
         LogPlace next = state.chain().placeOf(state.position() + 1);
-        LogFolder folder = state.folder();
         long epoch = state.epoch();
         LogRecord.Claim claim = state.claim();
-        LongFunction<CompletableFuture<Void>> check = readBack(place, 0, LogObject.FENCE_BYTES, found -> {
+        return readBack(place, 0, LogObject.FENCE_BYTES, found -> {
             try {
                 LogObject link = LogObject.decode(place.keyIn(shard), found);
                 return link.epoch() == epoch
@@ -165,11 +171,16 @@ final class RollbackDetector {
                 return false;
             }
         });
-        return !hasMoved
-                ? check
-                : end -> hasStoodEmpty() && !linkSeen
-                        ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), noted(check.apply(end)))
-                        : requireNoSuccessor(env.store(), folder, end);
+    }
+
+    /**
+     * The bucket that the log has left may be slow, so writes wait for the link only if the segment
+     * has stood empty, as it does while its owner is paused. An accepted loss leaves a marker in every other bucket.
+     */
+    private CompletableFuture<Void> checkMove(LogFolder folder, long end) {
+        return hasStoodEmpty() && !linkSeen
+                ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), noted(linkCheck.apply(end)))
+                : requireNoSuccessor(env.store(), folder, end);
     }
 
     private CompletableFuture<Void> noted(CompletableFuture<Void> reading) {

@@ -291,7 +291,10 @@ public final class Takeover<S extends LogState> {
         CompletableFuture<Boolean> marked = highWater.findMarks(shard).await(needsFirstBucket(replayed));
         CompletableFuture<Void> read = marked.thenRun(() -> {});
         List<Long> claims = claimed.fences();
-        String firstClaim = claimed.keyAt(claims.getFirst());
+        List<String> ends = Stream.of(claims.getFirst(), Math.max(claims.getFirst(), replayed.snapshotPosition()))
+                .distinct()
+                .map(claimed::keyAt)
+                .toList();
         Optional<String> nearerProof = proofBesideSnapshot(replayed);
         for (ShardId ancestor : ancestors) {
             CompletableFuture<Long> end = endOf(
@@ -299,8 +302,8 @@ public final class Takeover<S extends LogState> {
                     claimed.folder(),
                     () -> ancestor.equals(ancestors.getFirst())
                             ? isStored(nearerProof)
-                                    .thenCompose(shown ->
-                                            shown ? Futures.completed(true) : wasServed(claims, firstClaim, marked))
+                                    .thenCompose(
+                                            shown -> shown ? Futures.completed(true) : wasServed(claims, ends, marked))
                             : Futures.completed(true));
             // The failure of the furthest ancestor comes first, since it explains those of the others.
             CompletableFuture<Void> nearer = read;
@@ -317,16 +320,18 @@ public final class Takeover<S extends LogState> {
     /**
      * Whether the store shows that the shard was served before the last of its claims, which a loss that undid it would
      * hide. A node that wakes can store claims again if it had not yet won, and a mark or records if it had, but not both.
+     *
+     * @param ends the keys of the first and the last object that its snapshot stands for. No trim takes either, so without them
+     *     that snapshot has only landed late
      */
     private CompletableFuture<Boolean> wasServed(
-            List<Long> claims, String firstClaim, CompletableFuture<Boolean> marked) {
+            List<Long> claims, List<String> ends, CompletableFuture<Boolean> marked) {
         if (claims.size() < 2) {
             return Futures.completed(false);
         }
         boolean hasRecords = claims.getLast() - claims.getFirst() >= claims.size();
-        return env.store()
-                .peek(firstClaim, 0, 1)
-                .thenCombine(marked, (first, hasMark) -> first.isPresent() && (hasRecords || hasMark));
+        return Futures.all(ends.stream().map(key -> isStored(Optional.of(key))).toList())
+                .thenCombine(marked, (stored, hasMark) -> !stored.contains(false) && (hasRecords || hasMark));
     }
 
     /**

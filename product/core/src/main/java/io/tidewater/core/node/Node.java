@@ -74,6 +74,7 @@ public final class Node {
     private final NodeServices services;
     private final Pools pools;
     private final Function<TabletRef, @Nullable KnownTablet> knownTablets;
+    private final CompletableFuture<String> objection = Futures.pending();
     private @Nullable NodeController controller;
     private boolean started;
 
@@ -122,6 +123,7 @@ public final class Node {
                         env.store(),
                         () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))
                 .thenCompose(new Upgrade(env, settings)::ifNeeded)
+                .thenCompose(this::heedLandmarks)
                 .thenComposeAsync(
                         cluster -> {
                             levels.start(cluster);
@@ -150,6 +152,14 @@ public final class Node {
                                     this::awaitRoutes, controller().directory().routes());
                         },
                         env.loop());
+    }
+
+    private CompletableFuture<ClusterFile> heedLandmarks(ClusterFile cluster) {
+        if (env.landmarks().recalled().isEmpty()) {
+            return Futures.completed(cluster);
+        }
+        var witness = new Witness(env, membership.highWater(), cluster.roots(), objection);
+        return Futures.done().thenComposeAsync(_ -> witness.begin(), env.loop()).thenApply(_ -> cluster);
     }
 
     /**
@@ -268,11 +278,15 @@ public final class Node {
     }
 
     /**
-     * Completes with the reason if another process is to keep this node's address, or the cluster's level has passed its
-     * release. The process must then end without a {@link #drain}, which would speak for the other and delete its heartbeat.
+     * Completes with the reason if another process is to keep this node's address, the cluster's level has passed its
+     * release, or a {@link Witness} objects. The process must then end without a {@link #drain}, which would speak for the
+     * other and delete its heartbeat.
      */
     public CompletableFuture<String> ousted() {
-        return membership.ousted().applyToEither(levels.outdated(), reason -> reason);
+        return membership
+                .ousted()
+                .applyToEither(levels.outdated(), reason -> reason)
+                .applyToEither(objection, reason -> reason);
     }
 
     /** The tables and namespaces that stand out in this node's own shards. It waits for no takeover. */

@@ -5,6 +5,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.Landmarks;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.store.ObjectStore;
@@ -32,7 +33,24 @@ public record Environment(
         Lake lake,
         PackCache cache,
         RowDecoder decoder,
-        ClusterLevel level) {
+        ClusterLevel level,
+        Landmarks landmarks) {
+    /** For a node that remembers nothing from one run to the next. */
+    public Environment(
+            Scheduler loop,
+            Executor background,
+            Executor chores,
+            Executor workers,
+            int cores,
+            ObjectStore store,
+            Transport transport,
+            Lake lake,
+            PackCache cache,
+            RowDecoder decoder,
+            ClusterLevel level) {
+        this(loop, background, chores, workers, cores, store, transport, lake, cache, decoder, level, Landmarks.NONE);
+    }
+
     /** For a node of this release. */
     public Environment(
             Scheduler loop,
@@ -57,6 +75,11 @@ public record Environment(
                 cache,
                 decoder,
                 new ClusterLevel(Levels.NEWEST));
+    }
+
+    public Environment with(Landmarks kept) {
+        return new Environment(
+                loop, background, chores, workers, cores, store, transport, lake, cache, decoder, level, kept);
     }
 
     /** Runs the work in the background and delivers its outcome on the loop. */

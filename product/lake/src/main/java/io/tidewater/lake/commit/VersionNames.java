@@ -33,6 +33,11 @@ public final class VersionNames {
         return has(base, OUTDATED) && !base.metadataKey().contains(LEGIBLE);
     }
 
+    /** The key for a copy that has later columns than its files were judged by. The first round of its renewal judges them. */
+    public static String asOutdated(String key) {
+        return key.replace(LEGIBLE, "").replaceFirst("(?:" + SOUND + "|" + SECOND + ")(-[^-/]+)$", OUTDATED + "$1");
+    }
+
     static String stemOf(boolean outdated) {
         return outdated ? OUTDATED : SOUND;
     }

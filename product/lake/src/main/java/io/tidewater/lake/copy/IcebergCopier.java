@@ -14,6 +14,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BaseCopier;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.CommitChecks;
+import io.tidewater.lake.commit.VersionNames;
 import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.AvroFiles;
 import io.tidewater.lake.iceberg.Manifest;
@@ -221,6 +222,7 @@ public final class IcebergCopier implements BaseCopier {
                     keyIn(last.manifestList()),
                     ManifestLists.write(snapshotId, null, last.sequenceNumber(), manifests));
             String listLocation = target.locationOf(list.key());
+            boolean hasLaterColumns = table.schemaId() > metadata.currentSchemaId();
             var first = new Snapshot(
                     last.sequenceNumber(),
                     snapshotId,
@@ -231,10 +233,10 @@ public final class IcebergCopier implements BaseCopier {
                                     .toList())
                             .entries(),
                     listLocation,
-                    last.schemaId());
+                    hasLaterColumns ? table.schemaId() : last.schemaId());
             Timeline timeline = base.numbered(last.sequenceNumber());
             Upload version = rename(
-                    base.metadataKey(),
+                    hasLaterColumns ? VersionNames.asOutdated(base.metadataKey()) : base.metadataKey(),
                     CommitChecks.readableJson(
                             table.name(),
                             metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())
@@ -242,7 +244,7 @@ public final class IcebergCopier implements BaseCopier {
                                             listLocation.substring(0, listLocation.lastIndexOf('/')),
                                             SegmentRef.listedIn(metadata, List.of()))
                                     .at(timeline.position(table))));
-            boolean wantsMaintenance = base.wantsMaintenance() || table.schemaId() > metadata.currentSchemaId();
+            boolean wantsMaintenance = base.wantsMaintenance() || hasLaterColumns;
             return Futures.allOf(store(list), store(version))
                     .thenApply(_ -> new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance, timeline));
         }

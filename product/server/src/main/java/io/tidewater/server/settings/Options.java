@@ -27,6 +27,7 @@ public final class Options {
             "",
             "The URL of a store other than AWS S3, addressed path-style; or one for each bucket."
                     + " Unset, AWS_ENDPOINT_URL applies.");
+    public static final Setting<Boolean> BUCKET_MOVED = add("bucket-moved", Kind.BOOLEAN, "false", "Whether to start though only some buckets are at new endpoints, which is how a mix of originals and copies looks. Needed once.");
 
     public static final Setting<HostAndPort> LISTEN = add(
             "listen",
@@ -53,7 +54,7 @@ public final class Options {
             "dir",
             Kind.PATH,
             "",
-            "The node's own directory, which holds only a cache. Unset, ~/.cache/tidewater/HOST-PORT.");
+            "The node's own directory, which holds nothing that the cluster needs. Unset, ~/.cache/tidewater/HOST-PORT.");
     public static final Setting<Long> CACHE_SIZE = add(
             "cache-size",
             Kind.SIZE,

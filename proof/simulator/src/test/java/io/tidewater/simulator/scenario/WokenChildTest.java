@@ -6,6 +6,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -19,7 +20,9 @@ import io.tidewater.store.Bucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,18 +84,20 @@ class WokenChildTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "assumed away: with its first claim stored again too, nothing in reach shows that the child was undone",
-            withExceptions = MultipleFailuresError.class)
     void norDoesOneWhoseFirstClaimLandsAgainToo() {
         serveChild();
-        String first = Keys.log(CHILD, child().fences().getFirst());
-        byte[] claim = story.cluster.store().objects().get(first);
+        windBackAndLandAgain(Keys.log(CHILD, child().fences().getFirst()));
 
-        pauseAndRestore();
-        landOwnersLastUploads();
-        bucket.put(first, claim);
+        assertTakesNoRowOnWaking(Fate.FAILS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "assumed away: with its whole log stored again, nothing in reach shows that the child was undone",
+            withExceptions = MultipleFailuresError.class)
+    void norDoesOneWhoseWholeLogLandsAgain() {
+        serveChild();
+        windBackAndLandAgain(Keys.logOf(CHILD));
 
         assertTakesNoRowOnWaking(Fate.FAILS);
     }
@@ -126,6 +131,36 @@ class WokenChildTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoesOneWhoseOwnerWasPausedBetweenAMoveAndItsNextWrite(boolean stillSlow) {
+        windBackAfterAMove((slow, first) -> {
+            long acknowledged = node.count(Counters.Count.APPENDS);
+            pauseAndRestore();
+            story.pass(10);
+            if (!stillSlow) {
+                slow.run();
+            }
+            first.run();
+            node.wake();
+            story.pass(1);
+
+            assertThat(node.count(Counters.Count.APPENDS)).isEqualTo(acknowledged);
+        });
+    }
+
+    @Test
+    void anOwnerWhoseClockShowsNoPauseStopsOnceTheBucketThatItLeftHasAnswered() {
+        windBackAfterAMove((_, first) -> {
+            restore();
+            first.run();
+            story.pass(10);
+            var opened = story.ask(node, new Call.OpenTransaction(TABLE, "job", 1, 0));
+            story.pass(1);
+
+            assertThat(opened.getNow(null)).matches(reply -> reply == null || reply instanceof Reply.Failure);
+        });
+    }
+
+    /** @param then is given what ends the old bucket's slowness, and what lets the first write to the new one land */
+    private void windBackAfterAMove(BiConsumer<Runnable, Runnable> then) {
         serveChild();
         var writer = story.await(story.client.open(TABLE, "mover"));
         story.pass(30);
@@ -142,18 +177,15 @@ class WokenChildTest {
             story.world.runUntil(() -> first.hits() > 0, Duration.ofMillis(300));
         }
         assertThat(first.hits()).isPositive();
-        long acknowledged = node.count(Counters.Count.APPENDS);
+        then.accept(slow::lift, first::lift);
+    }
+
+    private void windBackAndLandAgain(String prefix) {
+        var late = new TreeMap<>(story.cluster.store().objects());
+        late.keySet().removeIf(key -> !key.startsWith(prefix));
         pauseAndRestore();
-        story.pass(10);
-        if (!stillSlow) {
-            slow.lift();
-        }
-        first.lift();
-
-        node.wake();
-        story.pass(1);
-
-        assertThat(node.count(Counters.Count.APPENDS)).isEqualTo(acknowledged);
+        landOwnersLastUploads();
+        late.forEach(bucket::put);
     }
 
     private Manifest child() {
@@ -179,6 +211,10 @@ class WokenChildTest {
     private void pauseAndRestore() {
         node.pause();
         story.pass(1);
+        restore();
+    }
+
+    private void restore() {
         bucket.delete(List.copyOf(story.cluster.store().objects().keySet()));
         backup.forEach(bucket::put);
         story.cluster.auditors().history().windBack();

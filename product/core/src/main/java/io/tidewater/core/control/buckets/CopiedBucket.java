@@ -32,6 +32,10 @@ final class CopiedBucket {
                     .toList();
         }
 
+        boolean showsTheEndOf(Pulse pulse) {
+            return bucket.firstKeys(Keys.endedRunsIn(number)).stream().anyMatch(key -> key.endsWith("-" + pulse.status().run()));
+        }
+
         Optional<Pulse> pulseOf(String address) {
             String key = Keys.heartbeat(Keys.heartbeatsIn(number), address);
             Optional<byte[]> stored = bucket.get(key);
@@ -94,7 +98,7 @@ final class CopiedBucket {
         }
         Optional<Pulse> held = doubted.pulseOf(address);
         if (held.filter(pulse -> pulse.isOfRun(said) && pulse.status().beat() >= said.beatTakenBy(doubted))
-                .isPresent()) {
+                .isPresent() || witness.showsTheEndOf(said)) {
             return;
         }
         boolean running = false;

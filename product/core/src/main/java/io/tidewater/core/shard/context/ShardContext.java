@@ -8,6 +8,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.Landmarks;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
@@ -67,6 +68,23 @@ public final class ShardContext {
         log.onMove(() ->
                 List.copyOf(inThisBucket).forEach(work -> work.completeExceptionally(new LogMoved(manifest.shard()))));
         this.chores = new Chores(manifest.shard(), env.loop(), log, stalls, failures);
+        log.onApplied(this::keepLandmark);
+    }
+
+    /** A fence acknowledges nothing, and may have landed where the log had been trimmed. */
+    private void keepLandmark() {
+        String origin = manifest.origin();
+        if (origin != null && !manifest.endsWithFence()) {
+            long position = manifest.position();
+            env().landmarks()
+                    .keep(new Landmarks.Landmark(
+                            manifest.shard().name(),
+                            manifest.keyAt(position),
+                            position,
+                            manifest.writtenAtMillis(),
+                            manifest.incarnation(),
+                            origin));
+        }
     }
 
     /** Snapshots expire by their times, which never go back, so one from a wrong clock would empty a table's history. */

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * under other claims, so a position and the claim that it was written under name one state for ever. That pair is an
  * <i>origin</i>, which a ticket carries.
  */
-final class ClaimHistory {
+public final class ClaimHistory {
     private final List<Link> links;
 
-    ClaimHistory(List<Link> links) {
+    public ClaimHistory(List<Link> links) {
         this.links = new ArrayList<>(links);
     }
 
@@ -47,7 +47,7 @@ final class ClaimHistory {
     }
 
     /** Whether a log that ends at {@code end} has passed through this origin, as far as the links can tell. */
-    boolean includes(String origin, long end) {
+    public boolean includes(String origin, long end) {
         long position;
         try {
             position = Long.parseLong(origin.substring(0, Math.max(0, origin.indexOf('-'))));

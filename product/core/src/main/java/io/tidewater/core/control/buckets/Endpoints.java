@@ -1,0 +1,95 @@
+package io.tidewater.core.control.buckets;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.runtime.Copies;
+import io.tidewater.store.BlockingBucket;
+import io.tidewater.store.Bucket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Where the buckets that a cluster began with are reached. A current copy of a bucket has the original's very bytes, so only
+ * this tells a mix of the two: some buckets are where nodes have reached them before, and others are not. Methods block.
+ */
+public final class Endpoints {
+    private static final int BUCKETS_WITH_RECORDS = 2;
+    private static final int DIGITS = 8;
+    private static final Duration GRACE = Duration.ofMillis(500);
+
+    private final List<BlockingBucket> buckets;
+    private final List<String> hashes;
+
+    public Endpoints(List<? extends Bucket> buckets, IntFunction<Optional<URI>> endpoints) {
+        this.buckets = buckets.stream().map(BlockingBucket::new).toList();
+        this.hashes = IntStream.range(0, buckets.size())
+                .mapToObj(
+                        number -> endpoints.apply(number).map(URI::getAuthority).orElse(""))
+                .map(place ->
+                        UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString().substring(0, DIGITS))
+                .toList();
+    }
+
+    public String name() {
+        return String.join("-", hashes);
+    }
+
+    /** Writes nothing. */
+    public void requireUnmixed() {
+        if (buckets.size() == 1) {
+            return;
+        }
+        List<List<String>> known = ask(number -> buckets.get(number).firstKeys(folderIn(number))).stream()
+                .flatMap(List::stream)
+                .map(key -> List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
+                .filter(earlier -> earlier.size() == hashes.size())
+                .toList();
+        if (!known.contains(hashes)) {
+            known.forEach(this::requireAllMovedFrom);
+        }
+    }
+
+    private void requireAllMovedFrom(List<String> earlier) {
+        List<BlockingBucket> moved = IntStream.range(0, hashes.size())
+                .filter(number -> !hashes.get(number).equals(earlier.get(number)))
+                .mapToObj(buckets::get)
+                .toList();
+        if (moved.size() < buckets.size()) {
+            throw moved.getFirst()
+                    .unfit(
+                            "is a copy, or has moved: nodes have reached it at another endpoint, beside other buckets that are"
+                                    + " still where they were. Give all the originals, or copies of them all. If this is the"
+                                    + " bucket to use, start one node with --bucket-moved=true");
+        }
+    }
+
+    /** From now on these endpoints belong together. */
+    public void record() {
+        if (buckets.size() > 1) {
+            var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]));
+        }
+    }
+
+    private <T> List<T> ask(IntFunction<T> request) {
+        List<CompletableFuture<T>> requests = IntStream.range(0, BUCKETS_WITH_RECORDS)
+                .mapToObj(number -> Futures.supplyAsync(() -> request.apply(number), Thread::startVirtualThread))
+                .toList();
+        Futures.await(Copies.settle(
+                requests,
+                () -> new CompletableFuture<>().completeOnTimeout(true, GRACE.toMillis(), TimeUnit.MILLISECONDS)));
+        return Copies.answers(requests);
+    }
+
+    private static String folderIn(int bucket) {
+        return Keys.MIRRORS + bucket + "/endpoints/";
+    }
+}

@@ -1,0 +1,218 @@
+package io.tidewater.core.node;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.LogFolder;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.Bars;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.log.Takeover;
+import io.tidewater.core.port.Landmarks.Landmark;
+import io.tidewater.core.port.Landmarks.Recalled;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.state.ClaimHistory;
+import io.tidewater.core.shard.state.Reconciler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that the logs have passed through the landmarks on a starting node's disk. A store that was wound back shows no sign of
+ * that by itself. What it lacks is stored as a mark, by which every node and command then knows the log to be short. Runs on the loop.
+ */
+final class Witness {
+    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private enum Finding {
+        PASSED,
+        SHORT,
+        /** The log has gone on without the landmark, so putting objects back cannot mend it. */
+        FORKED
+    }
+
+    private final Environment env;
+    private final HighWaterMarks highWater;
+    private final int roots;
+    private final CompletableFuture<String> objection;
+
+    /** Snapshots are large, so they are read one at a time. */
+    private CompletableFuture<?> lastReading = Futures.done();
+
+    /** @param objection is completed with the reason if the node must not go on */
+    Witness(Environment env, HighWaterMarks highWater, int roots, CompletableFuture<String> objection) {
+        this.roots = roots;
+        this.objection = objection;
+        this.env = env;
+        this.highWater = highWater;
+    }
+
+    /** Waits only for landmarks from other endpoints. Those may be of a copy, so they can stop this node, but never mark the store. */
+    CompletableFuture<Void> begin() {
+        var awaited = new ArrayList<CompletableFuture<Void>>();
+        for (Recalled recalled : env.landmarks().recalled()) {
+            Landmark landmark = recalled.landmark();
+            CompletableFuture<Void> heard = testify(ShardId.parse(landmark.shard(), roots), recalled);
+            if (recalled.elsewhere()) {
+                awaited.add(heard);
+            } else {
+                highWater.saw(landmark.shard(), landmark.position());
+            }
+        }
+        if (awaited.isEmpty()) {
+            return Futures.done();
+        }
+        return Futures.anyOf(Futures.all(awaited), env.loop().sleep(PATIENCE)).thenRun(() -> {
+            if (objection.isDone()) {
+                throw new TidewaterException(ErrorCode.CORRUPT, objection.join());
+            }
+        });
+    }
+
+    /** Listings are not of one instant, so a fault counts only if it is found twice. */
+    private CompletableFuture<Void> testify(ShardId shard, Recalled recalled) {
+        Landmark landmark = recalled.landmark();
+        return env.loop()
+                .resume(examine(shard, landmark)
+                        .thenCompose(
+                                found -> found == Finding.PASSED ? Futures.completed(found) : examine(shard, landmark)))
+                .thenCompose(
+                        found -> found == Finding.PASSED ? Futures.completed(true) : report(shard, recalled, found))
+                .exceptionally(failure -> {
+                    LOG.debug("cannot look for {} yet", landmark.key(), failure);
+                    return false;
+                })
+                .thenComposeAsync(
+                        settled -> settled
+                                ? Futures.done()
+                                : env.loop().sleep(PATIENCE).thenCompose(_ -> testify(shard, recalled)),
+                        env.loop());
+    }
+
+    /** Gives whether that settles it. A short log may yet be put back, or turn out to have another owner. */
+    private CompletableFuture<Boolean> report(ShardId shard, Recalled recalled, Finding found) {
+        Landmark landmark = recalled.landmark();
+        String lack = "the store lacks " + landmark.key() + ", which this node's disk shows to have been stored";
+        if (recalled.elsewhere()) {
+            objection.complete(
+                    lack + " at other endpoints. One of the two stores is a copy, and the other has writes that this"
+                            + " one lacks. Check the endpoints. To do without those writes, delete \"landmarks\" in the node's dir");
+            return Futures.completed(true);
+        }
+        if (found == Finding.SHORT) {
+            LOG.error("{}. {}", lack, Takeover.AFTER_A_LOSS);
+            return highWater.keep(shard.name(), landmark.position()).thenApply(_ -> false);
+        }
+        // The log has filled the position again, or soon will, so the mark goes where that does not reach it.
+        return newest(Stream.of(shard), LogFolder::log, Long.MAX_VALUE)
+                .thenCompose(end -> highWater.keep(
+                        shard.name(),
+                        Math.max(landmark.position(), end.map(Keys::numberIn).orElse(0L)) + Reconciler.LEAP))
+                .thenApply(_ -> {
+                    objection.complete(
+                            lack + ", and the log has gone on without it. Acknowledged rows may be missing. Stop every"
+                                    + " node, and make a new cluster with `tidewater restore`, or run `tidewater accept-loss`");
+                    return true;
+                });
+    }
+
+    /** In this order, since an object is trimmed only once a snapshot covers it. */
+    private CompletableFuture<Finding> examine(ShardId shard, Landmark landmark) {
+        return env.store().peek(landmark.key(), 0, LogObject.FENCE_BYTES).thenCompose(found -> {
+            if (found.isPresent() && !isAnothers(landmark, found.get())) {
+                return Futures.completed(Finding.PASSED);
+            }
+            return snapshotPast(landmark, Stream.of(shard))
+                    .thenCompose(own ->
+                            own.isPresent() ? Futures.completed(own) : snapshotPast(landmark, relativesOf(shard)))
+                    .thenComposeAsync(
+                            key -> key.isPresent() ? judgeBy(key.get(), landmark) : judgeEnd(shard, landmark),
+                            env.loop());
+        });
+    }
+
+    /** Only a link can take a position in another's segment, and one is small enough to have been read whole. */
+    private static boolean isAnothers(Landmark landmark, byte[] start) {
+        return !Envelope.isDamaged(start)
+                && LogObject.decode(landmark.key(), start).writtenAtMillis() != landmark.writtenAtMillis();
+    }
+
+    private CompletableFuture<Finding> judgeBy(String key, Landmark landmark) {
+        CompletableFuture<Finding> judged = lastReading
+                .thenCompose(_ -> env.store().get(key))
+                .thenApplyAsync(
+                        bytes -> {
+                            Snapshot state = Snapshot.decode(key, bytes);
+                            boolean isAccepted = state.incarnation() > landmark.incarnation();
+                            return isAccepted
+                                            || new ClaimHistory(state.lineage())
+                                                    .includes(landmark.origin(), state.position())
+                                    ? Finding.PASSED
+                                    : Finding.FORKED;
+                        },
+                        env.chores());
+        lastReading = judged.exceptionally(_ -> Finding.PASSED);
+        return judged;
+    }
+
+    /** A wrong clock only changes how the loss is reported. */
+    private CompletableFuture<Finding> judgeEnd(ShardId shard, Landmark landmark) {
+        return newest(Stream.of(shard), LogFolder::log, landmark.position())
+                .thenCompose(key -> key.isEmpty()
+                        ? Futures.completed(Finding.SHORT)
+                        : env.store()
+                                .get(key.get())
+                                .thenApplyAsync(
+                                        bytes -> !Envelope.isDamaged(bytes)
+                                                        && isOfALaterOwner(LogObject.decode(key.get(), bytes), landmark)
+                                                ? Finding.FORKED
+                                                : Finding.SHORT,
+                                        env.chores()));
+    }
+
+    private static boolean isOfALaterOwner(LogObject object, Landmark landmark) {
+        return object.writtenAtMillis() > landmark.writtenAtMillis() && !Bars.isBar(object);
+    }
+
+    private CompletableFuture<Optional<String>> snapshotPast(Landmark landmark, Stream<ShardId> shards) {
+        return newest(shards, LogFolder::snapshots, Long.MAX_VALUE)
+                .thenApply(key -> key.filter(found -> Keys.numberIn(found) >= landmark.position()));
+    }
+
+    /** The shard may have split since, or an accepted loss may have undone the split that made it. */
+    private Stream<ShardId> relativesOf(ShardId shard) {
+        return Stream.concat(
+                shard.children().stream(),
+                Stream.iterate(
+                                shard.parent(roots),
+                                Optional::isPresent,
+                                last -> last.orElseThrow().parent(roots))
+                        .map(Optional::orElseThrow));
+    }
+
+    private CompletableFuture<Optional<String>> newest(
+            Stream<ShardId> shards, Function<LogFolder, String> prefix, long through) {
+        return AddedBucket.learnAll(env.store())
+                .thenCompose(_ -> Futures.all(shards.flatMap(shard ->
+                                LogFolder.firstOf(shard).inEach(env.store().buckets()).stream())
+                        .map(folder -> env.store().list(prefix.apply(folder)))
+                        .toList()))
+                .thenApply(folders -> folders.stream()
+                        .flatMap(List::stream)
+                        .filter(key -> !LogFolder.isMarker(key) && Keys.numberIn(key) <= through)
+                        .max(Comparator.comparingLong(Keys::numberIn)));
+    }
+}

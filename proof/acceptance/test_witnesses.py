@@ -1,0 +1,156 @@
+"""What shows that a store was wound back or swapped for a copy, though its objects do not."""
+
+import shutil
+
+import pytest
+
+from frail import FrailCluster, position_in
+from harness import PATIENCE_S, wait_until
+from repairs import NO_PACKS, TABLE, Writer, copy, create, notes, put_back, shards_of, stop_nodes
+from test_backup import NEW, refusal
+from test_buckets import TWO, fill
+from test_buckets import copy as copy_bucket
+
+
+def lose_a_row_without_trace(frail: FrailCluster) -> dict[str, bytes]:
+    """Gives what the store held before."""
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+    (shard,) = create(frail)
+    writer = Writer(frail)
+    writer.append("kept")
+    earlier = copy(frail)
+    writer.append("lost")
+    last = max(frail.keys(f"^shards/{shard}/log/"))
+    wait_until(
+        lambda: any(last in file.read_text() for file in frail.directory.glob(f"0/landmarks/*/{shard}")), "the landmark"
+    )
+    frail.kill_nodes()
+    whole = copy(frail)
+    put_back(frail, earlier, witnessed=True)
+    return whole
+
+
+def test_a_log_that_ends_before_what_a_disk_remembers_is_refused_until_the_loss_is_accepted(
+    frail: FrailCluster,
+) -> None:
+    lose_a_row_without_trace(frail)
+
+    frail.launch_nodes()
+
+    frail.await_status("but had reached.*accept-loss")
+    stop_nodes(frail)
+    assert TABLE.encode() in frail.run("restore", "--from", "s3://lake/frail", "--store", NEW, expect=1).stdout
+    assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
+    frail.start_nodes()
+    assert notes(frail) == ["kept"]
+
+
+def test_or_until_its_objects_are_put_back(frail: FrailCluster) -> None:
+    whole = lose_a_row_without_trace(frail)
+    frail.launch_nodes()
+    frail.await_status("but had reached")
+
+    for key in sorted(whole.keys() - frail.keys("")):
+        frail.on_object("PUT", key, whole[key])
+
+    frail.await_status("^healthy")
+    assert notes(frail) == ["kept", "lost"]
+
+
+@pytest.mark.parametrize("trimmed", [False, True])
+def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(frail: FrailCluster, trimmed: bool) -> None:
+    whole = lose_a_row_without_trace(frail)
+    disk = frail.directory / "0"
+    aside = disk.rename(frail.directory / "aside")
+    frail.start_nodes("--pack-interval", "100ms" if trimmed else "1000d")
+    writer = Writer(frail)
+    writer.append("new")
+    (shard,) = shards_of(frail)
+    end = max(position_in(key) for key in whole if key.startswith(f"shards/{shard}/log/"))
+
+    def has_a_later_snapshot() -> bool:
+        writer.append("new")
+        return any(position_in(key) > end for key in frail.keys(f"^shards/{shard}/snapshots/"))
+
+    if trimmed:
+        wait_until(has_a_later_snapshot, "a snapshot")
+    stop_nodes(frail)
+    shutil.rmtree(disk)
+    aside.rename(disk)
+
+    frail.launch_nodes()
+
+    assert frail.nodes[0].wait(PATIENCE_S) != 0
+    assert "has gone on without it" in frail.log()
+    frail.await_end_of_nodes()
+    assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
+    frail.start_nodes()
+    assert notes(frail) == ["kept"] + ["new"] * (writer.offset - 1)
+
+
+def test_an_old_damaged_swapped_or_foreign_disk_raises_no_alarm(frail: FrailCluster) -> None:
+    frail.start_nodes("--pack-interval", "100ms")
+    create(frail, "--tablets", "4")
+    writer = Writer(frail)
+    writer.append("row")
+    for number in (0, 1):
+        shutil.copytree(frail.directory / f"{number}/landmarks", frail.directory / "old", dirs_exist_ok=True)
+    for _ in range(20):
+        writer.append("row")
+    frail.run("checkpoint", TABLE)
+    stop_nodes(frail)
+    for number in (0, 1):
+        shutil.copytree(frail.directory / "old", frail.directory / f"{number}/landmarks", dirs_exist_ok=True)
+    for file in frail.directory.glob("1/landmarks/*/*"):
+        file.write_text(file.read_text().replace("log/0", "log/9"))
+
+    frail.start_nodes()
+    assert len(notes(frail)) == 21
+    stop_nodes(frail)
+    fill(frail, "s3://lake/another", [TABLE])
+
+    assert "the store lacks" not in frail.log()
+
+
+def test_a_node_that_wrote_to_a_copy_does_not_start_on_the_original_and_leaves_that_sound(
+    frail: FrailCluster, elsewhere: FrailCluster
+) -> None:
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    stop_nodes(frail)
+    copy_bucket(frail, "frail/", "frail/", elsewhere)
+    frail.start_nodes("--endpoint", elsewhere.env["AWS_ENDPOINT_URL"])
+    Writer(frail).append("only in the copy")
+    stop_nodes(frail)
+
+    frail.launch_nodes()
+
+    assert frail.nodes[0].wait(PATIENCE_S) != 0
+    assert "at other endpoints" in frail.log()
+    shutil.rmtree(frail.directory / "0/landmarks")
+    frail.start_nodes()
+    assert notes(frail) == []
+
+
+def test_a_stopped_cluster_does_not_start_on_one_original_and_one_copy(
+    frail: FrailCluster, elsewhere: FrailCluster
+) -> None:
+    del frail.urls[1]
+    fill(frail, TWO, [TABLE])
+    stop_nodes(frail)
+    shutil.rmtree(frail.directory / "0")
+    copy_bucket(frail, "second/", "second/", elsewhere)
+    frail.env["TIDEWATER_ENDPOINT"] = ",".join(each.env["AWS_ENDPOINT_URL"] for each in (frail, elsewhere))
+
+    frail.launch_nodes()
+
+    assert frail.nodes[0].wait(PATIENCE_S) == 1
+    assert frail.log().count("Listening at") == 1
+    assert "s3://lake/second/ is a copy" in frail.log()
+    assert "is a copy" in refusal(frail, "accept-loss", "--dry-run")
+    for flags in (["--bucket-moved=true"], []):
+        frail.start_nodes(*flags)
+        assert frail.count(TABLE) == 1
+        stop_nodes(frail)
