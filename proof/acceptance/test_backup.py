@@ -339,7 +339,7 @@ def test_a_backup_copies_only_what_is_new_and_keeps_only_what_it_needs(frail: Fr
         killed.kill()
     assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 6
 
-    assert frail.json("backup", "--to", VAULT)["rows"] == 2
+    assert frail.json("backup", "--to", VAULT, "--keep-dropped=0s")["rows"] == 2
     assert len(keys(frail, "vault/files/")) == 4 + 1
 
 

@@ -160,12 +160,14 @@ final class Heartbeats {
                         failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
                                 ? Futures.completed(Optional.empty())
                                 : Futures.failed(failure))
-                .thenComposeAsync(last -> {
-                    if (last.isPresent() && beatsTaken.length() > 1) {
-                        var _ = noteEndOf(last.get().status().run());
-                    }
-                    return last.map(keep).orElseGet(Futures::done);
-                }, loop);
+                .thenComposeAsync(
+                        last -> {
+                            if (last.isPresent() && beatsTaken.length() > 1) {
+                                var _ = noteEndOf(last.get().status().run());
+                            }
+                            return last.map(keep).orElseGet(Futures::done);
+                        },
+                        loop);
     }
 
     /** Even a write that succeeded may land again, and a run's heartbeats that do so must not pass for signs of life. */
@@ -173,7 +175,9 @@ final class Heartbeats {
         return Futures.all(IntStream.range(0, beatsTaken.length())
                 .mapToObj(Keys::endedRunsIn)
                 .map(folder -> store.overwrite(folder + loop.wallMillis() + "-" + endedRun, new byte[0])
-                        .thenCombine(store.list(folder), (_, keys) -> keys.subList(0, Math.max(0, keys.size() - ENDED_RUNS_KEPT)))
+                        .thenCombine(
+                                store.list(folder),
+                                (_, keys) -> keys.subList(0, Math.max(0, keys.size() - ENDED_RUNS_KEPT)))
                         .thenCompose(store::delete))
                 .toList());
     }

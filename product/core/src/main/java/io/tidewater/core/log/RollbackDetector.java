@@ -127,7 +127,8 @@ final class RollbackDetector {
                         recent.reversed().stream(), Stream.of(due ? anchor : newest))
                 .distinct()
                 .map(earlier -> earlier.check().apply(newest.position()));
-        CompletableFuture<Void> link = linkInDoubt && !linkSeen ? noted(linkCheck.apply(newest.position())) : Futures.done();
+        CompletableFuture<Void> link =
+                linkInDoubt && !linkSeen ? noted(linkCheck.apply(newest.position())) : Futures.done();
         return env.loop()
                 .resume(Futures.allOf(Stream.concat(readings, Stream.of(link, requireLiveIncarnation()))
                         .toArray(CompletableFuture[]::new)))

@@ -33,7 +33,8 @@ final class CopiedBucket {
         }
 
         boolean showsTheEndOf(Pulse pulse) {
-            return bucket.firstKeys(Keys.endedRunsIn(number)).stream().anyMatch(key -> key.endsWith("-" + pulse.status().run()));
+            return bucket.firstKeys(Keys.endedRunsIn(number)).stream()
+                    .anyMatch(key -> key.endsWith("-" + pulse.status().run()));
         }
 
         Optional<Pulse> pulseOf(String address) {
@@ -98,7 +99,8 @@ final class CopiedBucket {
         }
         Optional<Pulse> held = doubted.pulseOf(address);
         if (held.filter(pulse -> pulse.isOfRun(said) && pulse.status().beat() >= said.beatTakenBy(doubted))
-                .isPresent() || witness.showsTheEndOf(said)) {
+                        .isPresent()
+                || witness.showsTheEndOf(said)) {
             return;
         }
         boolean running = false;
