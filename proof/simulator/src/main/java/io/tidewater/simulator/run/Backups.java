@@ -263,10 +263,10 @@ public final class Backups {
                         sources.add(from.provenance());
                         return Restore.run(from, VAULT_URL, to, false, shop)
                                 .thenApply(outcome -> new Ended(outcome, start))
-                                .exceptionallyCompose(failure -> isOutdated(failure)
-                                        ? Restore.run(new Unchanged(from.provenance()), VAULT_URL, to, false, shop)
-                                                .thenApply(outcome -> new Ended(outcome, first))
-                                        : Futures.failed(failure));
+                                .exceptionallyCompose(failure -> requireOutdated(failure, from)
+                                        .thenCompose(_ -> Restore.run(
+                                                new Unchanged(from.provenance()), VAULT_URL, to, false, shop))
+                                        .thenApply(outcome -> new Ended(outcome, first)));
                     }))
                     .thenCompose(ended -> {
                         finished = true;
@@ -280,15 +280,21 @@ public final class Backups {
                     });
         }
 
-        /** A run is rightly refused only if another may have finished, and the source has changed since the first began. */
-        private boolean isOutdated(Throwable failure) {
-            boolean outdated = String.valueOf(failure.getMessage()).contains("holds an earlier state")
-                    && runs > 1
-                    && (ofTheCluster ? !positions().equals(firstPositions) : sources.size() > 1);
-            if (outdated) {
-                world.coverage().count("a restore was refused as outdated");
+        /**
+         * A run is rightly refused only if another may have finished from another state of the source. That one may have begun with
+         * the same backup, and gone on with its successor.
+         */
+        private CompletableFuture<Void> requireOutdated(Throwable failure, Source from) {
+            if (runs == 1 || !String.valueOf(failure.getMessage()).contains("holds an earlier state")) {
+                return Futures.failed(failure);
             }
-            return outdated;
+            return from.successor().thenCompose(later -> {
+                if (ofTheCluster ? positions().equals(firstPositions) : sources.size() == 1 && later.isEmpty()) {
+                    return Futures.failed(failure);
+                }
+                world.coverage().count("a restore was refused as outdated");
+                return Futures.done();
+            });
         }
 
         private void check(Restore.Outcome outcome, Map<TableName, RestoreAuditor.Table> tables, Start start) {
