@@ -10,4 +10,7 @@ Found by an independent model-run test of the fixes to names, types and writers.
 
 **Cost.** Release 0.3.0 rounded such JSON numbers into a double. Add that column by hand to keep doing so.
 
-**Left as it is.** A CSV file of dates beside one of zoned times gains a string, as the same rows in one file do. Those are mixed kinds, and no value changes. The finder's script still objects to this case.
+**Dates beside zoned times.** A CSV file of each gained a string too, where 0.3.0 gave a `timestamptz`. A date as text now allows the same types as a date as an object, and counts as midnight in UTC.
+That also holds within one file, and for `--like`. `aFileOfDatesBesideOneOfZonedTimesGainsInstants` failed first.
+
+**Kept.** In CSV, times of day without a zone beside others with one stay text, as `CsvTest` requires. They may be local times, and reading them as UTC would be a guess.

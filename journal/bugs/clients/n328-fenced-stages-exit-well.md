@@ -4,8 +4,10 @@ Found by an independent model-run test of the fixes to names, types and writers.
 
 **Cause.** `whenComplete` keeps the batch's own failure and only suppresses the refusal. A `try` that closed the writer threw the failure once more, which counted as telling the job.
 
-**Fix.** In part. Suppressed refusals are found, and what such a close throws is discounted with its refusal.
+A first fix covered only refused appends, so a `flush`, `close` or `join` that alone threw in such a stage still counted as heard.
 
-**Test.** Two cases in `RefusedStagesTest`, which failed first.
+**Fix.** One rule for all. Each error by which a writer tells the job counts once, and is taken back if it ends one of the writer's stages. A wait for that stage throws a new error, which counts again.
 
-**Open.** A `flush` or `close` that alone throws in an asynchronous stage still counts as heard. The same class has it as an expected failure.
+**Test.** `RefusedStagesTest`, in which six cases failed first.
+
+**Limit.** The client sees only stages of its own futures. [Other threads and futures](k112-k113-losses-that-no-library-sees.md) are still open.

@@ -9,6 +9,8 @@ import io.tidewater.api.wire.Reply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,47 @@ class HookLocksTest {
         assertThat(run(SlowStageJob.class, closes))
                 .containsSubsequence("the stage has run", "the hook has closed")
                 .endsWith("exit 0");
+    }
+
+    @Test
+    void soDoesAFlushThatBeganUnderThatLock() throws Exception {
+        assertThat(run(BriefLockJob.class, ""))
+                .containsSubsequence("the stage has run", "the hook has flushed")
+                .endsWith("exit 0");
+    }
+
+    /** Its hook holds the stage up for a while, and lets go before it waits. */
+    static final class BriefLockJob {
+        private BriefLockJob() {}
+
+        public static void main(String[] arguments) {
+            var lock = new Object();
+            var held = new CompletableFuture<Boolean>();
+            var flushed = new CompletableFuture<Boolean>();
+            TableWriter writer = connect(
+                    Duration.ofSeconds(30), append -> held.thenApply(now -> new Reply.Appended(append.offset() + 1)))
+                    .stream("web.clicks", "job");
+            writer.append(ROW).thenRun(() -> {
+                synchronized (lock) {
+                    flushed.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+                    System.out.println("the stage has run");
+                }
+            });
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                CompletableFuture<Long> flush;
+                synchronized (lock) {
+                    held.complete(true);
+                    writer.append(ROW);
+                    flush = writer.async().flush();
+                    for (int i = 0; i < 100; i++) {
+                        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+                    }
+                }
+                flush.join();
+                System.out.println("the hook has flushed");
+                flushed.complete(true);
+            }));
+        }
     }
 
     /** Its stage gives a close that does not wait a second to overtake it. */

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a stage throws goes only to that stage's future, at which the job may never look, whichever thread runs it. */
 @Timeout(120)
@@ -105,14 +104,41 @@ class RefusedStagesTest {
         assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "N328: what a flush throws in an asynchronous stage counts as heard",
-            withExceptions = AssertionError.class)
-    void soIsAFailureThatOnlyAFlushInAStageMet() {
-        settle(fencedBatch().handleAsync((offset, thrown) -> audit.flush()));
+    @ParameterizedTest
+    @ValueSource(strings = {"flush", "close", "join", "another stage"})
+    void soIsAFailureThatOnlyAWaitInAStageMet(String wait) {
+        settle(stageThatWaits(wait));
 
         assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flush", "close", "join", "another stage"})
+    void unlessTheJobGetsThatStagesResult(String wait) {
+        assertThatThrownBy(stageThatWaits(wait)::join).hasMessageContaining("fenced");
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aFailureThatTheJobHasJoinedMayAlsoLieInOtherStages() {
+        CompletableFuture<Void> stage = fencedBatch().thenRun(() -> {});
+        assertThatThrownBy(stage::join).hasMessageContaining("fenced");
+        settle(stage.thenRun(() -> {}));
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    private CompletableFuture<?> stageThatWaits(String wait) {
+        CompletableFuture<Long> batch = fencedBatch();
+        return batch.exceptionally(thrown -> 0L).thenRunAsync(() -> {
+            switch (wait) {
+                case "flush" -> audit.flush();
+                case "close" -> audit.close();
+                case "join" -> batch.thenRun(() -> {}).join();
+                default -> batch.handleAsync((offset, thrown) -> audit.flush()).join();
+            }
+        });
     }
 
     @ParameterizedTest

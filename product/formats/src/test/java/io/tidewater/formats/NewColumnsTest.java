@@ -7,6 +7,9 @@ import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.csv.CsvOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -104,6 +107,31 @@ class NewColumnsTest {
         var found = new NewColumns(TABLE);
         List.of("0.12345678901234567890123", "2e-45").forEach(found.member("x").orElseThrow()::seeNumber);
         assertThat(found.result().orElseThrow().toString()).contains("decimal(38");
+    }
+
+    @Test
+    void norDoNumbersBesideAnInfinity() {
+        for (Object exact : List.of(new BigDecimal("1.25"), 9_007_199_254_740_993L)) {
+            assertThat(typeOf(exact, Double.POSITIVE_INFINITY)).isEqualTo("x decimal(38,9)");
+        }
+        assertThat(typeOf(1, 0.5, Double.NEGATIVE_INFINITY)).isEqualTo("x double");
+
+        for (String notFinite : List.of("NaN", "-Infinity")) {
+            var found = new NewColumns(TABLE);
+            List.of("9007199254740993", notFinite).forEach(found.member("x").orElseThrow()::seeNumber);
+            assertThat(found.result().orElseThrow().toString()).contains("decimal(38");
+        }
+    }
+
+    @Test
+    void aFileOfDatesBesideOneOfZonedTimesGainsInstants() throws IOException {
+        var found = NewColumns.ofFiles(TABLE);
+        for (String value : List.of("2030-01-01", "2030-01-01T10:00:00+02:00")) {
+            var file = new ByteArrayInputStream(("id,x\n1," + value + "\n").getBytes(UTF_8));
+            FileFormat.CSV.show(file, TABLE, CsvOptions.DEFAULTS, _ -> {}, found);
+        }
+
+        assertThat(found.result().orElseThrow()).hasToString("x timestamptz");
     }
 
     private static String typeOf(Object... values) {

@@ -43,8 +43,8 @@ public final class TypeGuess {
     private final Set<Type> declared = new HashSet<>();
     private boolean undeclared;
 
-    /** Whether some value came as text, so that digits may be a code and no number. */
-    private boolean hasText;
+    /** Whether every value was given as a number. Digits that come as text may be a code. */
+    private boolean onlyNumbers = true;
 
     /** pandas marks a gap with it in a column of any type, so it only rules out the numbers that refuse it. */
     private boolean hasNaN;
@@ -61,7 +61,7 @@ public final class TypeGuess {
 
     /** Takes in a value whose spelling is all there is to go by. */
     public void see(String text) {
-        hasText = true;
+        onlyNumbers = false;
         seeSpelling(text);
     }
 
@@ -98,6 +98,7 @@ public final class TypeGuess {
             measure(number);
         } else {
             undeclared = true;
+            onlyNumbers = false;
             narrowTo(holding(kind));
         }
     }
@@ -105,6 +106,7 @@ public final class TypeGuess {
     /** Takes in the primitive type that an input states. Alone, it is the result. */
     void declare(Type type) {
         declared.add(type);
+        onlyNumbers &= ValueRules.isNumber(type.kind());
         narrowTo(holding(type.kind()));
         if (type instanceof Type.Decimal decimal) {
             scale = Math.max(scale, decimal.scale());
@@ -117,6 +119,7 @@ public final class TypeGuess {
         if (floating && Double.isNaN(number.doubleValue())) {
             hasNaN = true;
         } else if (floating && Double.isInfinite(number.doubleValue())) {
+            hasFloating = true;
             narrowTo(EnumSet.of(Kind.DOUBLE));
         } else if (floating) {
             hasFloating = true;
@@ -136,7 +139,7 @@ public final class TypeGuess {
         possible.retainAll(other.possible);
         declared.addAll(other.declared);
         undeclared |= other.undeclared;
-        hasText |= other.hasText;
+        onlyNumbers &= other.onlyNumbers;
         hasNaN |= other.hasNaN;
         hasFloating |= other.hasFloating;
         hasDecimal |= other.hasDecimal;
@@ -167,7 +170,6 @@ public final class TypeGuess {
             return declared.stream().findAny().orElse(hasNaN ? Type.DOUBLE : Type.STRING);
         }
         Kind kind = kind();
-        boolean onlyNumbers = !hasText && possible.contains(Kind.DECIMAL);
         if (kind != Kind.DECIMAL && !(kind == Kind.STRING && onlyNumbers)) {
             return new Type.Simple(kind);
         }
@@ -239,7 +241,7 @@ public final class TypeGuess {
             return Set.of();
         }
         if (!inDigits || time.group("time") == null) {
-            return EnumSet.of(Kind.DATE, Kind.TIMESTAMP);
+            return holding(Kind.DATE);
         }
         return EnumSet.of(time.group("zone") == null ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ);
     }

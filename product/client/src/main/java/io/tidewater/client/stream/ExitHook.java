@@ -106,10 +106,16 @@ final class ExitHook extends Thread {
                 .thenRunAsync(await, task -> new Thread(task, "tidewater-late-flush").start());
     }
 
+    /** Only a lock that is held throughout a wait for a future counts. A thread that runs will let go of its own. */
+    @SuppressWarnings("ReferenceEquality")
     private static boolean blocksLateStages(Thread waiting) {
+        Object wait = LockSupport.getBlocker(waiting);
+        if (wait == null || wait.getClass().getNestHost() != CompletableFuture.class) {
+            return false;
+        }
         try {
             ThreadInfo late = ManagementFactory.getThreadMXBean().getThreadInfo(runsLateStages.getId());
-            return late != null && late.getLockOwnerId() == waiting.getId();
+            return late != null && late.getLockOwnerId() == waiting.getId() && LockSupport.getBlocker(waiting) == wait;
         } catch (RuntimeException | LinkageError hidden) {
             return false;
         }

@@ -124,7 +124,7 @@ public final class OpenWriters {
         for (StreamWriter writer : unsettled()) {
             writer.unreportedLoss().ifPresent(loss -> {
                 losses.add(loss);
-                writer.noteReported();
+                writer.noteReported(losses.get(0));
             });
         }
         if (!losses.isEmpty()) {

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A future that says what a wait for it, or for one of its stages, throws at the application. */
 final class Outcome<T> extends CompletableFuture<T> {
@@ -66,9 +67,12 @@ final class Outcome<T> extends CompletableFuture<T> {
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         try {
             return super.get(timeout, unit);
-        } catch (ExecutionException | TimeoutException thrown) {
+        } catch (ExecutionException thrown) {
             noteThrown(thrown);
             throw thrown;
+        } catch (TimeoutException slow) {
+            onThrown.accept(slow);
+            throw slow;
         }
     }
 
@@ -76,14 +80,17 @@ final class Outcome<T> extends CompletableFuture<T> {
     public T join() {
         try {
             return super.join();
-        } catch (CompletionException thrown) {
+        } catch (CompletionException shared) {
+            // Later stages hold that one too, and so would seem to have swallowed it.
+            var thrown = new CompletionException(shared.getMessage(), shared.getCause());
+            Stream.of(shared.getSuppressed()).forEach(thrown::addSuppressed);
             noteThrown(thrown);
             throw thrown;
         }
     }
 
     private void noteThrown(Throwable thrown) {
-        Stages.noteThrown(thrown);
+        failure().ifPresent(kept -> Stages.noteThrown(thrown, kept));
         onThrown.accept(thrown);
     }
 }

@@ -73,7 +73,7 @@ final class ReadAfterWrites<T> {
     private void noteThrown(Throwable thrown) {
         StreamWriter writer = failed.get();
         if (writer != null && thrown.getCause() instanceof TidewaterException) {
-            writer.noteReported();
+            writer.noteReported(thrown);
         }
     }
 }

@@ -1,21 +1,22 @@
 package io.tidewater.client.stream;
 
-import io.tidewater.api.error.TidewaterException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Finds the refused appends that ended a stage of a writer's future. Such an error reaches the application only if it
+ * Finds the errors of writers that ended a stage of a writer's future. Such an error reaches the application only if it
  * asks for that stage's result. The stages are looked over, since one that runs at once tells no listener. Thread-safe.
  */
 final class Stages {
@@ -33,31 +34,16 @@ final class Stages {
 
     private static int lookAt = LEAST_BETWEEN_LOOKS;
 
-    /** What a writer that has ended throws at an append. */
-    static final class Refusal extends TidewaterException {
-        private static final long serialVersionUID = 1;
+    /** By the error that was thrown. */
+    private static final Map<Throwable, List<Telling>> TELLINGS = new WeakHashMap<>();
 
-        private final transient Consumer<Refusal> onSwallowed;
-        private final transient Runnable onHeard;
-        private final AtomicBoolean accounted = new AtomicBoolean();
-
-        Refusal(TidewaterException ended, Consumer<Refusal> onSwallowed, Runnable onHeard) {
-            super(ended.code(), String.valueOf(ended.getMessage()), ended);
-            this.onSwallowed = onSwallowed;
-            this.onHeard = onHeard;
-        }
-
-        /** How often the writer's end was thrown along with it: once more if a try statement then closed the writer. */
-        long tellings() {
-            return 1
-                    + Stream.of(getSuppressed())
-                            .filter(also -> causesOf(also).anyMatch(cause -> cause.equals(getCause())))
-                            .count();
-        }
-
-        /** True only once, though it may lie in many stages, and never after it has been heard. */
-        boolean isNews() {
-            return !accounted.getAndSet(true);
+    /** A writer's end was thrown at the application. */
+    private record Telling(Runnable onSwallowed, Consumer<Throwable> onThrownAgain, AtomicBoolean swallowed) {
+        /** It counts only once, though the error may lie in many stages. */
+        void swallow() {
+            if (!swallowed.getAndSet(true)) {
+                onSwallowed.run();
+            }
         }
     }
 
@@ -112,20 +98,32 @@ final class Stages {
         }
     }
 
-    /** In whenComplete, the source's own failure suppresses what the stage throws. */
-    private static void noteSwallowed(Throwable thrown, Set<Throwable> seen) {
-        causesOf(thrown)
-                .filter(seen::add)
-                .flatMap(cause -> Stream.concat(Stream.of(cause), Stream.of(cause.getSuppressed())))
-                .flatMap(each -> refusalIn(each).stream())
-                .forEach(refusal -> refusal.onSwallowed.accept(refusal));
+    /**
+     * This new error is about to tell the application of a writer's end.
+     *
+     * @param onSwallowed runs if it ends a stage
+     * @param onThrownAgain gets what a wait for that stage then throws
+     */
+    static void noteTelling(Throwable thrown, Runnable onSwallowed, Consumer<Throwable> onThrownAgain) {
+        synchronized (TELLINGS) {
+            TELLINGS.computeIfAbsent(thrown, first -> new ArrayList<>())
+                    .add(new Telling(onSwallowed, onThrownAgain, new AtomicBoolean()));
+        }
     }
 
-    /** A wait for a stage is throwing this at the application. */
-    static void noteThrown(Throwable thrown) {
-        refusalIn(thrown).ifPresent(refusal -> {
-            refusal.accounted.set(true);
-            refusal.onHeard.run();
+    /** An error is suppressed by the source's own in whenComplete, and by the block's when a try statement closes. */
+    private static void noteSwallowed(Throwable thrown, Set<Throwable> seen) {
+        for (Throwable cause : causesOf(thrown).filter(seen::add).toList()) {
+            tellingsBy(cause).forEach(Telling::swallow);
+            Stream.of(cause.getSuppressed()).forEach(also -> noteSwallowed(also, seen));
+        }
+    }
+
+    /** A wait is throwing this new error at the application, in place of the one that had ended the stage. */
+    static void noteThrown(Throwable thrown, Throwable kept) {
+        causesOf(kept).flatMap(cause -> tellingsBy(cause).stream()).forEach(telling -> {
+            telling.swallow();
+            telling.onThrownAgain.accept(thrown);
         });
     }
 
@@ -133,10 +131,9 @@ final class Stages {
         return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).limit(MOST_CAUSES);
     }
 
-    private static Optional<Refusal> refusalIn(Throwable thrown) {
-        return causesOf(thrown)
-                .filter(Refusal.class::isInstance)
-                .map(Refusal.class::cast)
-                .findFirst();
+    private static List<Telling> tellingsBy(Throwable thrown) {
+        synchronized (TELLINGS) {
+            return List.copyOf(TELLINGS.getOrDefault(thrown, List.of()));
+        }
     }
 }

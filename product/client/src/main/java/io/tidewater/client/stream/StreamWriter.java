@@ -67,6 +67,8 @@ public final class StreamWriter {
     /** Why rows were lost, until that has been thrown at the application. */
     private @Nullable TidewaterException unreported;
 
+    private @Nullable TidewaterException reported;
+
     /** The loss has failed a read, and fails no other. Nobody may have looked at that read's future, though. */
     private boolean failedARead;
 
@@ -343,23 +345,23 @@ public final class StreamWriter {
      * The writer's failure is being thrown. What a callback throws goes to a future at which nobody may look, and whether
      * a shutdown hook hears before the client's own is chance, so neither counts.
      */
-    synchronized void noteReported() {
+    synchronized void noteReported(Throwable thrown) {
         if (writers.isTooLateToQueue()) {
             ExitHook.failIfUncaught();
         } else if (!writers.inCallback()) {
             tellings++;
+            TidewaterException loss = unreported == null ? reported : unreported;
+            Stages.noteTelling(thrown, () -> noteSwallowed(loss, 1), this::noteReported);
+            reported = loss;
             unreported = null;
             track();
         }
     }
 
-    private synchronized void noteSwallowed(Stages.Refusal refusal, boolean counted) {
-        if (!refusal.isNews() || excused) {
-            return;
-        }
-        tellings -= counted ? refusal.tellings() : 0;
-        if (failure == null || tellings <= 0) {
-            unreported = refusal;
+    private synchronized void noteSwallowed(@Nullable TidewaterException loss, int counted) {
+        tellings -= counted;
+        if (loss != null && !excused && (failure == null || tellings == 0)) {
+            unreported = loss;
             track();
         }
     }
@@ -369,7 +371,7 @@ public final class StreamWriter {
         if (thrown instanceof TimeoutException) {
             givenUpOn = bufferedBytes > 0;
         } else if (failure != null && thrown.getCause() == failure) {
-            noteReported();
+            noteReported(thrown);
         }
     }
 
@@ -400,17 +402,19 @@ public final class StreamWriter {
     }
 
     private void checkOpen() {
-        if (ended == null) {
+        TidewaterException end = ended;
+        if (end == null) {
             return;
         }
+        var refusal = new TidewaterException(end.code(), String.valueOf(end.getMessage()), end);
         if (failure != null) {
-            noteReported();
+            noteReported(refusal);
         } else if (writers.inCallback() && !excused) {
-            unreported = new TidewaterException(ended.code(), "a callback appended, but " + ended.getMessage(), ended);
+            unreported = new TidewaterException(end.code(), "a callback appended, but " + end.getMessage(), end);
             track();
         }
-        boolean counted = failure != null && !writers.inCallback();
-        throw new Stages.Refusal(ended, refusal -> noteSwallowed(refusal, counted), this::noteReported);
+        Stages.noteTelling(refusal, () -> noteSwallowed(end, 0), this::noteReported);
+        throw refusal;
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
@@ -504,8 +508,9 @@ public final class StreamWriter {
         writers.awaitOrStop(List.of(this), List.of(batch));
         synchronized (this) {
             if (failure != null && (!batch.isDone() || batch.isCompletedExceptionally())) {
-                noteReported();
-                throw lossBy(failure);
+                TidewaterException loss = lossBy(failure);
+                noteReported(loss);
+                throw loss;
             }
         }
     }
