@@ -4,6 +4,8 @@ import zlib
 from dataclasses import dataclass
 from typing import Any
 
+import pyarrow as pa
+
 _STOP, _INT32, _STRUCT = 0, 5, 12
 _DATA_PAGE, _DICTIONARY_PAGE = 0, 2
 _PLAIN, _RLE, _RLE_DICTIONARY = 0, 3, 8
@@ -17,33 +19,59 @@ class Chunk:
     stop: int
     slots: int
     has_dictionary: bool
+    # How many kinds of level each page begins with.
+    levels: int
 
     def is_sound(self, pages: memoryview, *, checksums: bool) -> bool:
-        encodings = (_PLAIN, _RLE_DICTIONARY) if self.has_dictionary else (_PLAIN,)
+        """With a dictionary, one or more pages of indexes come before any plain ones."""
+        allowed: tuple[int, ...] = (_RLE_DICTIONARY,) if self.has_dictionary else (_PLAIN,)
         at = slots = 0
+        indexed = []
         try:
             while at < len(pages):
-                (kind, _, length, checksum, count, encoding, *levels), at = _header(pages, at)
+                (kind, size, length, checksum, count, encoding, *levels), at = _header(pages, at)
                 if length < 0 or (checksums and zlib.crc32(pages[at : at + length]) != checksum % 2**32):
                     return False
                 if kind != _DICTIONARY_PAGE:
-                    if kind != _DATA_PAGE or encoding not in encodings or levels != [_RLE, _RLE]:
+                    if kind != _DATA_PAGE or encoding not in allowed or levels != [_RLE, _RLE]:
                         return False
-                    slots += count
+                    allowed, slots = (encoding, _PLAIN), slots + count
+                    if encoding == _RLE_DICTIONARY:
+                        indexed.append((pages[at : at + length], size))
                 at += length
+            return at == len(pages) and slots == self.slots and (len(indexed) < 2 or self._is_one_run(*indexed[-1]))
         except (IndexError, ValueError):
             return False
-        return at == len(pages) and slots == self.slots
+
+    def _is_one_run(self, stored: memoryview, size: int) -> bool:
+        """Tidewater writes a page's indexes as a single run, which fills the page."""
+        body, at = memoryview(pa.decompress(stored, size, "zstd")).cast("B"), 0
+        for _ in range(self.levels):
+            at += 4 + int.from_bytes(body[at : at + 4], "little")
+        bits = body[at]
+        run, at = _varint(body, at + 1)
+        return len(body) - at == ((run >> 1) * bits if run & 1 else (bits + 7) // 8)
 
 
 def chunks_of(footer: Any) -> list[Chunk]:
     chunks = []
     for group in map(footer.row_group, range(footer.num_row_groups)):
-        for column in map(group.column, range(group.num_columns)):
+        for at in range(group.num_columns):
+            column, leaf = group.column(at), footer.schema.column(at)
             start = column.dictionary_page_offset or column.data_page_offset
             stop = start + column.total_compressed_size
-            chunks.append(Chunk(start, stop, column.num_values, column.has_dictionary_page))
+            levels = bool(leaf.max_repetition_level) + bool(leaf.max_definition_level)
+            chunks.append(Chunk(start, stop, column.num_values, column.has_dictionary_page, levels))
     return chunks
+
+
+def _varint(data: memoryview, at: int) -> tuple[int, int]:
+    value = 0
+    for shift in range(0, 35, 7):
+        value, at = value | (data[at] & 0x7F) << shift, at + 1
+        if data[at - 1] < 0x80:
+            break
+    return value, at
 
 
 def _header(chunk: memoryview, at: int) -> tuple[list[int], int]:
@@ -54,11 +82,7 @@ def _header(chunk: memoryview, at: int) -> tuple[list[int], int]:
         if kind in (_STOP, _STRUCT):
             depth += 1 if kind == _STRUCT else -1
         elif kind == _INT32:
-            value = 0
-            for shift in range(0, 35, 7):
-                value, at = value | (chunk[at] & 0x7F) << shift, at + 1
-                if chunk[at - 1] < 0x80:
-                    break
+            value, at = _varint(chunk, at)
             numbers.append(value >> 1 ^ -(value & 1))
         else:
             raise ValueError("a page's header is malformed")

@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
@@ -7,16 +8,70 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.parquet.ParquetReader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A large file is read by ranges, and then no checksum covers a page's header. */
 class PageHeadersTest {
     private static final int ROWS = 200;
     private static final int HEADER_BYTES = 28;
+    private static final int PAGE_ROWS = 1 << 16;
+
+    /** How a header ends: with the encodings of the values and of both levels. */
+    private static final String PLAIN = "\25\0\25\6\25\6";
+
+    private static final String INDEXED = "\25\20\25\6\25\6";
+
+    /** Each value would do for the start of a run of indexes, and the footer counts no pages of doubles. */
+    @Test
+    void plainValuesAreNotReadAsIndexes() {
+        assertRefusedOrRight(
+                "double",
+                3 * PAGE_ROWS,
+                row -> Double.longBitsToDouble(
+                        0x40_0000_0040808001L | (long) (row % (row < PAGE_ROWS ? 2 : PAGE_ROWS)) << 40),
+                PLAIN,
+                INDEXED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N206: a page of up to four indexes can be just as long as its values",
+            withExceptions = AssertionFailedError.class)
+    void aFewIndexesAreNotReadAsPlainValues() {
+        assertRefusedOrRight("float", PAGE_ROWS + 2, row -> (float) (row % 64), INDEXED, PLAIN);
+    }
+
+    private static void assertRefusedOrRight(
+            String type, int count, IntFunction<Object> value, String from, String to) {
+        var table = new TestTable("v " + type);
+        RowBatch rows = Rows.of(table.schema(), count, row -> List.of(value.apply(row)));
+        var file =
+                new String(table.store.objects.get(table.encode(rows).getFirst().key()), ISO_8859_1);
+        assertThat(file).contains(from, INDEXED);
+
+        for (int at = file.indexOf(from); at >= 0; at = file.indexOf(from, at + 1)) {
+            byte[] damaged = (file.substring(0, at) + to + file.substring(at + to.length())).getBytes(ISO_8859_1);
+            var read = new ArrayList<RowBatch>();
+            try {
+                ParquetReader.ofDataFile("the file", count, file.getBytes(ISO_8859_1))
+                        .batches(table.schema(), damaged)
+                        .forEachRemaining(read::add);
+                assertThat(Arrays.equals(BatchCodec.encode(RowBatch.concat(read)), BatchCodec.encode(rows)))
+                        .isTrue();
+            } catch (TidewaterException e) {
+                assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
+            }
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({"long, 1000000000", "long not null, 1000000000", "double, 1000000000", "long, 3", "double, 3"})

@@ -22,6 +22,7 @@ final class ChunkReader {
     private final SchemaElement element;
     private final int maxDefinition;
     private final int maxRepetition;
+    private final boolean isOwn;
     private final Pages pages;
     private final DenseValues dictionary = new DenseValues();
     private long slotsInLaterPages;
@@ -47,7 +48,8 @@ final class ChunkReader {
     private int slots;
     private final DenseValues values = new DenseValues();
 
-    ChunkReader(StoredField.Primitive field, ColumnMetaData chunk, InputStream bytes) {
+    ChunkReader(StoredField.Primitive field, ColumnMetaData chunk, InputStream bytes, boolean isOwn) {
+        this.isOwn = isOwn;
         this.element = field.element();
         this.maxDefinition = field.levels().definition();
         this.maxRepetition = field.levels().repetition();
@@ -227,6 +229,9 @@ final class ChunkReader {
         if (maxDefinition > 0) {
             packedDefinitions =
                     new BitUnpacker(body, definitionsAt + lengthBytes, valuesAt, BitUnpacker.bitsFor(maxDefinition));
+        }
+        if (isOwn && encoding == Encoding.RLE_DICTIONARY) {
+            PageHeaders.checkIndexes(body, valuesAt);
         }
         pageSlotBytes = switch (encoding) {
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> longestEntry;

@@ -1,7 +1,9 @@
 package io.tidewater.parquet;
 
+import io.tidewater.api.rows.Varint;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
@@ -16,6 +18,7 @@ final class PageHeaders {
     static void check(ColumnMetaData chunk, InputStream pages) throws IOException {
         long slots = 0;
         int indexed = 0;
+        int dataPages = 0;
         while (pages.available() > 0) {
             PageHeader header = Pages.readHeader(pages);
             require(header.isSetCrc() && header.compressed_page_size >= 0);
@@ -26,10 +29,14 @@ final class PageHeaders {
                         && data.encoding != Encoding.RLE
                         && chunk.encodings.contains(data.encoding));
                 slots += data.num_values;
-                indexed += data.encoding == Encoding.RLE_DICTIONARY ? 1 : 0;
+                if (data.encoding == Encoding.RLE_DICTIONARY) {
+                    // No plain page comes before one of indexes.
+                    require(indexed++ == dataPages);
+                }
+                dataPages++;
             }
         }
-        require(slots == chunk.num_values);
+        require(slots == chunk.num_values && chunk.encodings.contains(Encoding.RLE_DICTIONARY) == (indexed > 0));
         if (chunk.isSetEncoding_stats()) {
             require(indexed
                     == chunk.encoding_stats.stream()
@@ -37,6 +44,14 @@ final class PageHeaders {
                             .mapToInt(pagesOfAKind -> pagesOfAKind.count)
                             .sum());
         }
+    }
+
+    /** Not every footer counts pages. A page's indexes are a single run that fills it, unlike its plain values. */
+    static void checkIndexes(byte[] page, int from) throws IOException {
+        var rest = ByteBuffer.wrap(page, from, page.length - from);
+        int bits = rest.get();
+        long run = Varint.read(rest);
+        require(rest.remaining() == (run % 2 == 1 ? run / 2 * bits : (bits + 7) / Byte.SIZE));
     }
 
     private static void require(boolean agrees) throws IOException {

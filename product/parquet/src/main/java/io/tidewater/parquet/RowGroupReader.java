@@ -129,7 +129,9 @@ public final class RowGroupReader {
         return origin.reading(() -> {
             var readers = new HashMap<Integer, ChunkReader>();
             for (Primitive leaf : leaves) {
-                readers.put(leaf.column(), new ChunkReader(leaf, chunk(leaf), bytes.apply(rangeOf(chunk(leaf)))));
+                readers.put(
+                        leaf.column(),
+                        new ChunkReader(leaf, chunk(leaf), bytes.apply(rangeOf(chunk(leaf))), origin.isOwn()));
             }
             return new MeasuredBatches(origin, schema, fields, readers, group.num_rows);
         });
@@ -171,7 +173,7 @@ public final class RowGroupReader {
                     PageHeaders.check(chunk, pages);
                     pages.reset();
                 }
-                var reader = new ChunkReader(leaf, chunk, pages);
+                var reader = new ChunkReader(leaf, chunk, pages, origin.isOwn());
                 readers.put(leaf.column(), reader);
                 groupBytes += chunk.num_values * reader.longestDictionaryEntry();
             }
