@@ -4,8 +4,8 @@ import static io.tidewater.client.ShutdownHooksTest.ROW;
 import static io.tidewater.client.ShutdownHooksTest.connect;
 import static io.tidewater.client.ShutdownHooksTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.api.error.TidewaterException;
 import java.io.File;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -17,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A runner of jobs may close the client's class loader before the JVM ends. */
 @Timeout(120)
@@ -42,21 +40,30 @@ class ClosedLoaderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The threads that all clients share never end",
-            withExceptions = MultipleFailuresError.class)
     void noThreadKeepsTheLoaderOnceTheLastClientIsClosed() throws Exception {
-        String said = run(ClosingJob.class, "");
-
-        assertThat(said).endsWith("exit 0");
-        assertSoftly(fault -> fault.assertThat(said).doesNotContain("still runs"));
+        assertThat(run(ClosingJob.class, ""))
+                .contains("was closed")
+                .doesNotContain("still runs")
+                .endsWith("exit 0");
     }
 
+    /** A closed client must still answer after its thread has ended, and a new one must work. */
     static final class ClosingJob {
         private ClosingJob() {}
 
         public static void main(String[] arguments) throws InterruptedException {
-            try (Tidewater client = connect(Duration.ofSeconds(100), append -> new CompletableFuture<>())) {
+            Tidewater closed = useAndClose();
+            try {
+                closed.stream("web.clicks", "job");
+            } catch (TidewaterException refused) {
+                System.out.println(refused.getMessage());
+            }
+            useAndClose();
+        }
+
+        private static Tidewater useAndClose() throws InterruptedException {
+            Tidewater client = connect(Duration.ofSeconds(100), append -> new CompletableFuture<>());
+            try (client) {
                 client.stream("web.clicks", "job").close();
             }
             for (Thread thread : Thread.getAllStackTraces().keySet()) {
@@ -65,6 +72,7 @@ class ClosedLoaderTest {
                     System.out.println(thread.getName() + (thread.isAlive() ? " still runs" : " has ended"));
                 }
             }
+            return client;
         }
     }
 

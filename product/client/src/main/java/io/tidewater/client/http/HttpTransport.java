@@ -52,7 +52,8 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     /** Asks for the options before each new connection. When it gets another object, it reads the CA file again. */
     public HttpTransport(Supplier<HttpOptions> latest) {
-        this(latest, LoopScheduler.shared(), NioSocketChannel::new);
+        this(latest, new LoopScheduler(), NioSocketChannel::new);
+        scheduler.hold();
     }
 
     private HttpTransport(
@@ -61,7 +62,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
         this.latest = latest;
         options = latest.get();
         headers = headersOf(options);
-        sockets = new Sockets(scheduler.loop(), channels, options.authorities());
+        sockets = new Sockets(scheduler, channels, options.authorities());
         links = new Links(
                 (address, receiver) -> new NodeSocket(address, sockets, currentHeaders(), receiver), scheduler);
         requests = new Requests(sockets);
@@ -104,7 +105,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
      * that are polling sockets.
      */
     public static void prepareToExit() {
-        LoopScheduler.parkAll();
+        SharedLoop.parkAll();
     }
 
     /** The thread that runs this transport's sockets. A router on it passes nothing between threads. */
@@ -170,5 +171,6 @@ public final class HttpTransport implements Transport, AutoCloseable {
     public void close() {
         links.close();
         scheduler.execute(sockets::close);
+        scheduler.release();
     }
 }

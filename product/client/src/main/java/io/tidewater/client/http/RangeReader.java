@@ -19,6 +19,7 @@ import io.tidewater.api.error.TidewaterException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /** Reads ranges of signed URLs, a few at a time, on connections that close when they have been silent for a while. Thread-safe. */
 public final class RangeReader {
@@ -40,7 +40,7 @@ public final class RangeReader {
     private static final Map<List<Path>, Tls> TRUST = new ConcurrentHashMap<>();
 
     private final List<Path> authorities;
-    private final Sockets sockets = new Sockets(LoopScheduler.shared().loop(), NioSocketChannel::new, null);
+    private final Sockets sockets = new Sockets(new LoopScheduler(), NioSocketChannel::new, null);
 
     // Confined to the sockets' loop.
     private final Map<String, Queue<Connection>> idle = new HashMap<>();
@@ -93,7 +93,7 @@ public final class RangeReader {
             return;
         }
         CompletableFuture<Channel> connecting = sockets.connect(address, read.endpoint);
-        sockets.loop().schedule(() -> connecting.cancel(false), CONNECT_SECONDS, TimeUnit.SECONDS);
+        sockets.loop().schedule(Duration.ofSeconds(CONNECT_SECONDS), () -> connecting.cancel(false));
         connecting.whenComplete((channel, thrown) -> {
             if (thrown != null) {
                 read.onFailure(new TidewaterException(ErrorCode.UNAVAILABLE, "cannot reach " + address, thrown));

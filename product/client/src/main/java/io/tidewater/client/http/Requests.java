@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,6 @@ final class Requests {
                 connection.channel().close();
             }
         };
-        sockets.loop().schedule(expire, KEPT_SECONDS, TimeUnit.SECONDS);
+        sockets.loop().schedule(Duration.ofSeconds(KEPT_SECONDS), expire);
     }
 }

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -19,7 +18,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +30,21 @@ final class Sockets {
     private static final int PROBE_AFTER_SECONDS = 30;
 
     /** The common pool is the application's, which may keep it busy for as long as it likes. */
-    private static final Executor LOOK_UPS =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("tidewater-look-up", true));
+    private static final Executor LOOK_UPS = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            2,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("tidewater-look-up", true));
 
-    private final EventLoop loop;
+    private final LoopScheduler loop;
     private final ChannelFactory<? extends Channel> channels;
     private final Set<Channel> open = new HashSet<>();
     private volatile @Nullable Tls tls;
     private boolean closed;
 
-    Sockets(EventLoop loop, ChannelFactory<? extends Channel> channels, @Nullable Tls tls) {
+    Sockets(LoopScheduler loop, ChannelFactory<? extends Channel> channels, @Nullable Tls tls) {
         this.channels = channels;
         this.loop = loop;
         this.tls = tls;
@@ -48,7 +54,7 @@ final class Sockets {
         tls = other;
     }
 
-    EventLoop loop() {
+    LoopScheduler loop() {
         return loop;
     }
 
@@ -85,7 +91,7 @@ final class Sockets {
             return;
         }
         ChannelFuture connecting = new Bootstrap()
-                .group(loop)
+                .group(loop.loop())
                 .channelFactory(channels)
                 .disableResolver()
                 .handler(new ChannelInitializer<>() {
