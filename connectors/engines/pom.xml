@@ -147,9 +147,14 @@
               <artifactSet>
                 <excludes>
                   <exclude>org.jspecify:*</exclude>
+                  <exclude>com.github.luben:*</exclude>
                 </excludes>
               </artifactSet>
               <relocations>
+                <relocation>
+                  <pattern>io.airlift</pattern>
+                  <shadedPattern>io.tidewater.shaded.airlift</shadedPattern>
+                </relocation>
                 <relocation>
                   <pattern>io.netty</pattern>
                   <shadedPattern>io.tidewater.shaded.io.netty</shadedPattern>

@@ -29,10 +29,15 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <profiles>
-    <!-- One jar for Spark and Flink, which bring their own Netty, Jackson and Parquet. Native code finds zstd-jni by name, so that stays put. -->
+    <!-- One jar for Spark and Flink, which bring their own Netty, Jackson and Parquet. Native code finds zstd-jni by name, so that is left out. -->
     <profile>
       <id>release</id>
       <build>
@@ -51,9 +56,14 @@
                   <artifactSet>
                     <excludes>
                       <exclude>org.jspecify:*</exclude>
+                      <exclude>com.github.luben:*</exclude>
                     </excludes>
                   </artifactSet>
                   <relocations>
+                    <relocation>
+                      <pattern>io.airlift</pattern>
+                      <shadedPattern>io.tidewater.shaded.airlift</shadedPattern>
+                    </relocation>
                     <relocation>
                       <pattern>io.netty</pattern>
                       <shadedPattern>io.tidewater.shaded.io.netty</shadedPattern>

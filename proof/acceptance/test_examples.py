@@ -52,8 +52,7 @@ def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster,
     with zipfile.ZipFile(CLIENT_JAR) as archive:
         packages = {tuple(name.split("/")[:3]) for name in archive.namelist() if name.endswith(".class")}
     ours = {("io", "tidewater", package) for package in ("api", "protocol", "parquet", "client", "shaded")}
-    # Native code finds zstd-jni's classes by name, so they cannot be relocated.
-    assert packages == ours | {("com", "github", "luben")}
+    assert packages == ours
     cluster.run("table", "create", "web.clicks", "--columns", "id long not null, url string")
     env = cluster.env | SPARK_ENV | {"PYTHONPATH": str(ROOT / "python/src")}
     tools = Path(sys.prefix) / "bin"
@@ -65,6 +64,37 @@ def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster,
     assert "Spark read 100 rows" in run(
         *submit, ROOT / "examples/read_with_spark.py", "web.clicks", cwd=tmp_path, env=env
     )
+
+
+SUM_OF_IDS = """
+class Sum {
+    public static void main(String[] tables) {
+        long sum = 0;
+        try (var client = io.tidewater.client.Tidewater.connect();
+                var scan = client.scan(client.checkpoint(tables[0]), io.tidewater.api.scan.ScanRequest.all())) {
+            for (var batch : scan) {
+                sum += batch.rows().stream().mapToLong(row -> (Long) row.get("id")).sum();
+            }
+        }
+        System.out.println(sum);
+    }
+}
+"""
+
+
+def test_the_client_jar_decodes_files_without_native_code(cluster: DevCluster, tmp_path: Path) -> None:
+    ids = range(200_000)
+    (tmp_path / "Sum.java").write_text(SUM_OF_IDS)
+    (tmp_path / "ids.csv").write_text("".join(f"{line}\n" for line in ("id", *ids)))
+    cluster.run("table", "create", "web.ids", "--columns", "id long")
+    cluster.run("append", "web.ids", str(tmp_path / "ids.csv"))
+
+    said = run(
+        JDK_17 / "bin/java", "-verbose:class", "-cp", CLIENT_JAR, "Sum.java", "web.ids", cwd=tmp_path, env=cluster.env
+    )
+
+    assert str(sum(ids)) in said.splitlines()
+    assert "io.tidewater.shaded.airlift.compress.zstd.ZstdDecompressor" in said
 
 
 def test_every_package_has_the_version_of_the_root_pom() -> None:

@@ -1,7 +1,6 @@
 package io.tidewater.parquet;
 
 import io.tidewater.api.Limits;
-import io.tidewater.api.rows.Zstandard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32;
@@ -71,7 +70,7 @@ final class Pages {
 
     private long decompress(byte[] in, byte[] out, int from) throws IOException {
         return codec == CompressionCodec.ZSTD
-                ? Zstandard.decompress(in, from, in.length - from, out, from)
+                ? ZstandardPages.decompress(in, out, from)
                 : ForeignCodecs.decompress(codec, in, out, from);
     }
 }
