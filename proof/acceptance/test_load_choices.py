@@ -340,3 +340,61 @@ def test_equal_numbered_copies_are_refused_without_their_original(cluster: Clust
     save("out/x (1).csv", 1)
     save("out/x (2).csv", 1)
     assert "may be a copy of" in refusal(cluster, "out")
+
+
+def test_so_are_equal_ones_that_differ_from_the_first(cluster: Cluster) -> None:
+    save("out/x (1).csv", 1)
+    save("out/x (2).csv", 2)
+    save("out/x (3).csv", 2)
+    assert "may be a copy of" in refusal(cluster, "out")
+
+
+@pytest.mark.parametrize("name", ["b.arrows", "b.FEATHER"])
+def test_an_arrow_file_of_no_bytes_was_cut_short(cluster: Cluster, name: str) -> None:
+    save("out/a.csv", 1)
+    place(f"out/{name}").write_bytes(b"")
+    assert "cut short" in refusal(cluster, "out")
+
+
+@pytest.mark.parametrize("copy", ["x (1).csv", "Copy of x.csv"])
+def test_a_copy_is_known_by_its_bytes_before_gzip(cluster: Cluster, copy: str) -> None:
+    for name in ("x.csv", copy):
+        with gzip.open(place(f"out/{name}.gz"), "wb") as file:
+            file.write(b"id\n1\n")
+    assert "may be a copy of" in refusal(cluster, "out")
+
+
+def test_an_empty_argument_is_not_the_working_folder(cluster: Cluster) -> None:
+    save("yesterday/x.csv", 1)
+    rows, said = append(cluster, ("",), "id long", 2)
+    assert rows == [] and "is empty" in said
+
+
+def test_a_list_of_parts_cannot_end_with_a_blank(cluster: Cluster) -> None:
+    save("x.csv", 1)
+    cluster.run("table", "create", table := f"choices.t{next(NUMBERS)}", "--columns", "id long")
+    part = cluster.json("transaction", "stage", table, "x.csv")["part"]
+    handle = cluster.json("transaction", "open", table, "job")["handle"]
+
+    done = cluster.run("transaction", "commit", table, "job", "--handle", handle, "--part", f"{part},", expect=1)
+    assert b"is not a part" in done.stderr
+
+
+def gaining(cluster: Cluster, columns: str) -> str:
+    cluster.run("table", "create", table := f"choices.t{next(NUMBERS)}", "--columns", columns)
+    cluster.run("table", "gain-columns", table, "on")
+    return table
+
+
+def test_only_a_gained_column_is_said_to_be_text(cluster: Cluster) -> None:
+    place("x.csv").write_text("zip,code\n00501,007\n")
+    said = cluster.run("append", gaining(cluster, "zip long"), "x.csv").stderr.decode()
+    assert '"code" is text' in said and '"zip" is text' not in said
+
+
+@pytest.mark.parametrize("others", [("", ""), ("id,", "DE,")])
+def test_a_column_that_is_named_by_a_year_has_a_say_in_its_type(cluster: Cluster, others: tuple[str, str]) -> None:
+    place("out/a.csv").write_text("n,2023\n1,0.5\n")
+    place("out/b.csv").write_text("{}2023\n{}12345678901234567.89\n".format(*others))
+    cluster.run("append", table := gaining(cluster, "id string"), "out")
+    assert str(max(cluster.scan(table)["2023"].to_pylist())) == "12345678901234567.89"

@@ -41,6 +41,7 @@ import io.tidewater.cli.table.TableCommand;
 import io.tidewater.server.settings.Kind;
 import io.tidewater.server.settings.Spelling;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -112,6 +113,7 @@ final class Commands implements Group {
         addMembers(parser, List.of(arguments));
         parser.registerConverter(TableName.class, Commands::parseTable)
                 .registerConverter(Duration.class, Commands::parseDuration)
+                .registerConverter(Path.class, Commands::parsePath)
                 .registerConverter(Charset.class, Commands::parseEncoding)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
@@ -119,6 +121,14 @@ final class Commands implements Group {
                 .setUsageHelpLongOptionsMaxWidth(28);
         layOutHelp(parser);
         return parser;
+    }
+
+    /** An unset variable gives an empty word, which Java takes for the working folder. */
+    private static Path parsePath(String text) {
+        if (text.isEmpty()) {
+            throw new TypeConversionException("the path is empty. For the working folder, write .");
+        }
+        return Path.of(text);
     }
 
     /** The flag or subcommand that a mistyped word was meant to be. */

@@ -80,7 +80,7 @@ public enum FileFormat {
             throws IOException {
         InputStream plain = Gunzip.ifGzipped(in);
         switch (this) {
-            case CSV -> CsvInference.show(plain, csv, notes, columns);
+            case CSV -> CsvInference.show(plain, table, csv, notes, columns);
             case JSONL -> JsonNewColumns.find(plain, table, Integer.MAX_VALUE, columns);
             case ARROW -> new ArrowReader(plain).withPandasIndex().show(table, notes, columns);
         }

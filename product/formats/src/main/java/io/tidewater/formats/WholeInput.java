@@ -6,6 +6,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.batch.Reading;
@@ -56,14 +57,25 @@ public final class WholeInput {
         }
     }
 
-    /** For a table that gains columns: refuses an input with a column whose values it cannot give. */
-    public void checkGainable() {
+    public boolean isArrow() {
+        return format == FileFormat.ARROW;
+    }
+
+    /** For Arrow: refuses it if it has only a note of a column that the table has, or would gain. */
+    public void checkNotes(TableDefinition table) {
         try {
-            if (format == FileFormat.ARROW) {
-                ArrowReader.checkBody(plain(), true);
-            }
+            ArrowReader.checkBody(plain(), table);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** For Arrow. A malformed input has none. */
+    public boolean hasNotedColumns() {
+        try {
+            return ArrowReader.hasNotedColumns(plain());
+        } catch (IOException | TidewaterException malformed) {
+            return false;
         }
     }
 

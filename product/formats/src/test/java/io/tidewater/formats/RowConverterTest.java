@@ -14,6 +14,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Reply.Converted.Rejected;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,16 @@ class RowConverterTest {
         assertThat(Inputs.read(FileFormat.ARROW, all.rows(), IDS).rows()).hasToString("[{id=1}, {id=4}]");
         assertThat(convert(IDS, tagged, false, rows).rejected())
                 .containsExactly(all.rejected().get(0));
+    }
+
+    @Test
+    void aRowWithNanosecondsIsRejected() throws IOException {
+        try (var in = Objects.requireNonNull(getClass().getResourceAsStream("/arrow/nanos.arrows"))) {
+            assertThat(convert(Schema.parse("at timestamp"), false, true, in.readAllBytes())
+                            .rejected())
+                    .containsExactly(
+                            new Rejected(1, "column \"at\": a timestamp has nanoseconds: round it to microseconds"));
+        }
     }
 
     @Test

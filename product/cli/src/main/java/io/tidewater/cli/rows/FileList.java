@@ -2,7 +2,9 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.formats.Gunzip;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -11,8 +13,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,10 +44,11 @@ final class FileList {
 
     /** What they add where a name is taken, as in {@code x (1).csv}. Such a file may as well be the next of a series. */
     private static final Pattern NUMBERING = Pattern.compile(
-            "( ?\\((\\d+|copy)\\)|( -)? copy( \\d+)?)+(?=\\.|$)|(?<=\\.\\p{Alpha}{2,8})\\.(\\d+|old)$",
+            "^copy( \\(\\d+\\))? of |( ?\\((\\d+|copy)\\)|( -)? copy( \\d+)?)+(?=\\.|$)|(?<=\\.\\p{Alpha}{2,8})\\.(\\d+|old)$",
             Pattern.CASE_INSENSITIVE);
 
     private static final int MOST_NAMED = 5;
+    private static final int FIRST_BYTES = 64 << 10;
 
     /** One of the names in a path that has so many. */
     private record Place(int depth, int nameCount) {}
@@ -97,14 +102,44 @@ final class FileList {
                 throw mayBeACopy(file, other);
             }
         }
-        var bySeries = new HashMap<>(byOriginal);
-        for (var each : byOriginal.entrySet()) {
-            Path file = each.getValue();
-            Path other = bySeries.computeIfAbsent(without(NUMBERING, each.getKey()), _ -> file);
-            if (!areOne(file, other) && Files.mismatch(file, other) < 0) {
-                throw mayBeACopy(file, other);
+        var bySeries = new LinkedHashMap<Path, List<Path>>();
+        byOriginal.forEach((name, file) -> bySeries.computeIfAbsent(without(NUMBERING, name), _ -> new ArrayList<>())
+                .add(file));
+        for (List<Path> series : bySeries.values()) {
+            // The original has the shortest name.
+            series.sort(Comparator.comparingInt(file -> file.toString().length()));
+            for (List<Path> alike : withEqual(FIRST_BYTES, series)) {
+                for (List<Path> equal : withEqual(Long.MAX_VALUE, alike)) {
+                    for (Path file : equal) {
+                        if (!areOne(file, equal.getFirst())) {
+                            throw mayBeACopy(file, equal.getFirst());
+                        }
+                    }
+                }
             }
         }
+    }
+
+    /** Groups files by so many of their first bytes, once gunzipped. */
+    private static Collection<List<Path>> withEqual(long bytes, List<Path> files) throws IOException {
+        var groups = new LinkedHashMap<String, List<Path>>();
+        for (Path file : files.size() > 1 ? files : List.<Path>of()) {
+            MessageDigest digest = Fingerprint.newDigest();
+            try (InputStream stored = Files.newInputStream(file);
+                    InputStream in = Gunzip.ifGzipped(stored)) {
+                byte[] block;
+                for (long left = bytes;
+                        left > 0 && (block = in.readNBytes(FIRST_BYTES)).length > 0;
+                        left -= block.length) {
+                    digest.update(block);
+                }
+                groups.computeIfAbsent(Fingerprint.of(digest), _ -> new ArrayList<>())
+                        .add(file);
+            } catch (TidewaterException damaged) {
+                // The load says what is wrong with it.
+            }
+        }
+        return groups.values();
     }
 
     private static boolean areOne(Path file, Path other) throws IOException {

@@ -7,6 +7,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.command.Session;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Has a table that has opted in gain the columns of a load's files. */
@@ -20,13 +21,21 @@ final class GainedColumns {
             return table;
         }
         var found = NewColumns.ofFiles(table.schema());
+        var unread = new ArrayList<Input>();
         for (Input input : inputs) {
-            input.show(table.schema(), found);
+            if (!input.show(table.schema(), found)) {
+                unread.add(input);
+            }
         }
-        Schema brought = found.result().orElse(null);
-        if (brought == null) {
+        Schema ofTheOthers = found.result().orElse(null);
+        if (ofTheOthers == null) {
             return table;
         }
+        // A header such as 2023 is known for one once another file has brought that column.
+        for (Input input : unread) {
+            input.show(table.history().with(ofTheOthers), found);
+        }
+        Schema brought = found.result().orElse(ofTheOthers);
         TableDefinition wanted = table.withSchema(table.history().with(brought));
         for (Input input : inputs) {
             Load.read(input, inputs.size() == 1, wanted, 0, _ -> {});

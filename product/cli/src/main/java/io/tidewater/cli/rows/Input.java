@@ -77,6 +77,11 @@ public final class Input {
             throw new TidewaterException(
                     ErrorCode.BAD_ROWS, name + ": the gzipped input is cut short: it has no bytes");
         }
+        if (file != null
+                && FileFormat.ofFileName(name).equals(Optional.of(FileFormat.ARROW))
+                && Files.size(file) == 0) {
+            throw new TidewaterException(ErrorCode.BAD_ROWS, name + ": the Arrow input is cut short: it has no bytes");
+        }
         this.folders = file == null ? new FolderValues(List.of()) : Links.valuesOf(file);
         this.isPart = isPart && file != null;
         this.hasNothing = isPart && file != null && hasNothing(file);
@@ -127,8 +132,8 @@ public final class Input {
         return folders.addTo(ownSchema());
     }
 
-    /** Reads it once more than loading it does, so a pipe is kept on disk. What is wrong with it is left for the load to say. */
-    void show(Schema table, NewColumns columns) throws IOException {
+    /** Reads it once more than loading it does, so a pipe is kept on disk. If it gives false, the load says what is wrong. */
+    boolean show(Schema table, NewColumns columns) throws IOException {
         pin();
         try {
             if (streamed.isPresent()) {
@@ -140,8 +145,9 @@ public final class Input {
                     rowsOf(parquet).show(table, notes, columns);
                 }
             }
+            return true;
         } catch (TidewaterException malformed) {
-            return;
+            return false;
         }
     }
 

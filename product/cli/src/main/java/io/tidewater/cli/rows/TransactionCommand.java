@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -132,7 +133,7 @@ public final class TransactionCommand implements Group {
         @Option(names = "--cursor", paramLabel = "TEXT", description = "The new cursor. Without it the last one stays.")
         private @Nullable String cursor;
 
-        @Option(names = "--part", paramLabel = "PART", split = ",", description = "A staged part to commit too.")
+        @Option(names = "--part", paramLabel = "PART[,PART...]", description = "A staged part to commit too.")
         private List<String> parts = new ArrayList<>();
 
         @Option(names = "--no-rows", description = "Store no rows, only the cursor.")
@@ -160,7 +161,10 @@ public final class TransactionCommand implements Group {
             }
             var given = WriterHandle.parse(handle);
             var next = CommitHandle.parse(given.right());
-            List<Part> staged = parts.stream().map(Part::parse).toList();
+            List<Part> staged = parts.stream()
+                    .flatMap(list -> Stream.of(list.split(",", -1)))
+                    .map(Part::parse)
+                    .toList();
             TableDefinition now = session.describe(of.table);
             if (!now.id().equals(next.tableId())) {
                 throw new TidewaterException(

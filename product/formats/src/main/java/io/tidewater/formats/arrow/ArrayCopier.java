@@ -27,11 +27,9 @@ final class ArrayCopier {
     private static final int NANOS_PER_MICRO = 1_000;
 
     private final Budget budget;
-    private final boolean dropsNanos;
     private final Map<Long, Column> dictionaries = new HashMap<>();
 
-    ArrayCopier(Budget budget, boolean dropsNanos) {
-        this.dropsNanos = dropsNanos;
+    ArrayCopier(Budget budget) {
         this.budget = budget;
     }
 
@@ -211,7 +209,7 @@ final class ArrayCopier {
         long targetNanos = date ? Times.MICROS_PER_DAY * NANOS_PER_MICRO : NANOS_PER_MICRO;
         long value = count;
         if (nanosEach < targetNanos) {
-            if (count % (targetNanos / nanosEach) != 0 && (date || !dropsNanos)) {
+            if (count % (targetNanos / nanosEach) != 0) {
                 throw new BadRowException(
                         date ? "a date has a time of day" : "a timestamp has nanoseconds: round it to microseconds");
             }

@@ -4,7 +4,9 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.formats.arrow.ArrowMessages.Frame;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Budget;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.KeyValue;
@@ -62,13 +65,13 @@ public final class ArrowReader implements BatchReader {
     }
 
     public ArrowReader(InputStream in) throws IOException {
-        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES, false);
+        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES);
     }
 
-    private ArrowReader(ArrowMessages messages, long limit, boolean dropsNanos) throws IOException {
+    private ArrowReader(ArrowMessages messages, long limit) throws IOException {
         buffers = new Budget(limit);
         copied = new Budget(limit);
-        copier = new ArrayCopier(copied, dropsNanos);
+        copier = new ArrayCopier(copied);
         this.messages = messages;
         var stored = checked(() -> messages.readSchema(buffers));
         fields = checked(() -> ArrowSchemaParser.parse(stored));
@@ -95,25 +98,22 @@ public final class ArrowReader implements BatchReader {
 
     private static RowBatch decode(ArrowMessages messages, Schema target, int limitBytes) {
         try {
-            ArrowReader reader = new ArrowReader(messages, limitBytes, false);
-            reader.refuseNotedColumns(target);
+            ArrowReader reader = new ArrowReader(messages, limitBytes);
+            reader.refuseNotedColumns(target, _ -> Optional.empty());
             return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /**
-     * Makes the checks of a request's body that its owner will not, since the clients have made them.
-     *
-     * @param gainsColumns whether the table would gain any column that the rows have
-     */
-    public static void checkBody(byte[] bytes, boolean gainsColumns) {
+    /** Makes the checks of a request's body that its owner will not, since the clients have made them. */
+    public static void checkBody(byte[] bytes, TableDefinition table) {
         try {
-            var reader = new ArrowReader(messagesOf(bytes, true), Limits.MAX_DECOMPRESSED_BYTES, false);
-            if (gainsColumns) {
-                PandasIndex noted = reader.withPandasIndex();
-                noted.refuseIfNotedIn(noted.schema());
+            var reader = new ArrowReader(messagesOf(bytes, true), Limits.MAX_DECOMPRESSED_BYTES);
+            if (table.rules().gainsColumns()) {
+                reader.withPandasIndex().refuseIfNoted(Optional::of);
+            } else {
+                reader.refuseNotedColumns(table.schema(), table.history()::columnOnceCalled);
             }
             while (checked(() -> reader.messages.next(reader.buffers) != null)) {
                 reader.buffers.reset();
@@ -123,16 +123,22 @@ public final class ArrowReader implements BatchReader {
         }
     }
 
-    public static Schema schemaOf(byte[] bytes) throws IOException {
-        return new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES, false).schema();
+    /** Whether pandas has left it only a note of some named index. */
+    public static boolean hasNotedColumns(byte[] bytes) throws IOException {
+        var reader = new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES);
+        return reader.withPandasIndex().schema().size() > reader.schema().size();
     }
 
-    /** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
+    public static Schema schemaOf(byte[] bytes) throws IOException {
+        return new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES).schema();
+    }
+
+    /** The rows of a program's frame that fit a table. */
     public static RowBatch decodeFrame(
             byte[] bytes, Schema target, int limitBytes, boolean declared, Rejections rejections) {
         try {
-            ArrowReader reader = new ArrowReader(messagesOf(bytes, false), limitBytes, true);
-            reader.refuseNotedColumns(target);
+            ArrowReader reader = new ArrowReader(messagesOf(bytes, false), limitBytes);
+            reader.refuseNotedColumns(target, _ -> Optional.empty());
             return checked(() -> reader.new Sieve(target, limitBytes, declared, rejections).readAll());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -145,12 +151,17 @@ public final class ArrowReader implements BatchReader {
     }
 
     /** Rows with as many columns as the table lack none, or are refused for a name. */
-    private void refuseNotedColumns(Schema target) throws IOException {
+    private void refuseNotedColumns(Schema target, Function<String, Optional<Field>> onceCalled) throws IOException {
         long named = schema().fields().stream()
                 .filter(field -> !UnnamedIndex.isIndex(field))
                 .count();
         if (named < target.size() && checked(pandasMetadata).isPresent()) {
-            withPandasIndex().refuseIfNotedIn(target);
+            withPandasIndex()
+                    .refuseIfNoted(name -> target.fields().stream()
+                            .filter(column -> column.name().strip().equalsIgnoreCase(name))
+                            .findFirst()
+                            .or(() -> onceCalled.apply(name))
+                            .map(Field::name));
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -86,15 +87,16 @@ public final class PandasIndex implements BatchReader {
      * For rows that a program sends. A note outlives a sort in memory, so the values that it stands for could land beside the
      * wrong rows.
      */
-    public void refuseIfNotedIn(Schema target) {
+    public void refuseIfNoted(Function<String, Optional<String>> columnFor) {
         var noted = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         leftOut.forEach(range -> noted.add(range.name().strip()));
         stored.fields().forEach(field -> noted.remove(field.name().strip()));
-        for (Field column : target.fields()) {
-            if (noted.contains(column.name().strip())) {
+        for (String name : noted) {
+            Optional<String> column = columnFor.apply(name);
+            if (column.isPresent()) {
                 throw new BadRowException("the rows have only pandas' note of this index, so it would be null;"
                                 + " make the Arrow table with preserve_index=True")
-                        .within(column.name());
+                        .within(column.get());
             }
         }
     }

@@ -9,6 +9,7 @@ import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -31,19 +32,29 @@ public final class CsvInference {
         return new CsvInference(new CsvInput(in, options, notes), options.notation()).infer(notes);
     }
 
-    /** Shows its cells as evidence, to which other inputs may add. */
-    public static void show(InputStream in, CsvOptions options, Consumer<String> notes, NewColumns columns)
+    /** Shows its cells as evidence, to which other inputs may add. A line that names one of the table's columns is a header. */
+    public static void show(
+            InputStream in, Schema table, CsvOptions options, Consumer<String> notes, NewColumns columns)
             throws IOException {
         var inference = new CsvInference(new CsvInput(in, options, notes), options.notation());
-        List<String> names = inference.infer(notes).names();
+        List<String> names = inference.input.names();
+        var known = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        table.names().forEach(name -> known.add(name.strip()));
+        if (names.stream().map(String::strip).anyMatch(known::contains)) {
+            inference.seeRows();
+        } else {
+            inference.infer(_ -> {});
+        }
         for (int i = 0; i < names.size(); i++) {
-            TypeGuess cells = inference.guesses.get(i).finish();
-            columns.member(names.get(i)).ifPresent(place -> place.seeCells(cells));
+            CsvColumnGuess guess = inference.guesses.get(i);
+            columns.member(names.get(i)).ifPresent(place -> place.seeCells(guess.finish()));
+            if (!known.contains(names.get(i).strip())) {
+                guess.surprise(names.get(i)).ifPresent(notes);
+            }
         }
     }
 
-    private Schema infer(Consumer<String> notes) throws IOException {
-        long headerLine = input.line();
+    private void seeRows() throws IOException {
         try {
             while (input.nextRow()) {
                 seeRow();
@@ -51,6 +62,11 @@ public final class CsvInference {
         } catch (BadRowException e) {
             throw e.atLine(input.line());
         }
+    }
+
+    private Schema infer(Consumer<String> notes) throws IOException {
+        long headerLine = input.line();
+        seeRows();
         List<Field> fields = IntStream.range(0, guesses.size())
                 .mapToObj(i -> Field.optional(
                         input.names().get(i), guesses.get(i).finish().type()))

@@ -73,8 +73,7 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
                         ErrorCode.BAD_ROWS,
                         "the Arrow stream is empty, and has no end marker: its producer may have died. To send no rows, leave out the content type");
             }
-            exchange.await(CompletableFuture.runAsync(
-                    () -> ArrowReader.checkBody(rows, known.rules().gainsColumns()), bulk));
+            exchange.await(CompletableFuture.runAsync(() -> ArrowReader.checkBody(rows, known), bulk));
         }
         try {
             return sendIn.apply(known);

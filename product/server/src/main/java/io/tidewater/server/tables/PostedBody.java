@@ -29,13 +29,18 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
     /** The number of threads bounds what bodies this small take, so they need not wait behind large ones. */
     private static final int UNCOUNTED_BYTES = 2 << 20;
 
+    /** Whether a note does harm depends on the table's rules, and no tablet refuses a post for outdated ones. */
+    boolean needsLatestRules() {
+        return input.isArrow() && exchange.await(withMemory(0, input::hasNotedColumns));
+    }
+
     @Override
     public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
-        if (!table.rules().gainsColumns()) {
+        if (!input.isArrow()) {
             return encode(table.schema());
         }
         return withMemory(0, () -> {
-                    input.checkGainable();
+                    input.checkNotes(table);
                     return table.schema();
                 })
                 .thenCompose(this::encode);

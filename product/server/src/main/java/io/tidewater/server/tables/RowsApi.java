@@ -21,6 +21,7 @@ import io.tidewater.store.ObjectStore;
 import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
@@ -37,6 +38,7 @@ public final class RowsApi {
     private final ClientLogic client;
     private final Executor bulk;
     private final DecodingMemory memory;
+    private final Map<TableName, TableDefinition> recent;
     private final Poster poster;
 
     /** {@code bulk} decodes bodies, in up to half of the memory that passes decode in. */
@@ -44,18 +46,18 @@ public final class RowsApi {
         this.client = client;
         this.bulk = bulk;
         this.memory = new DecodingMemory(decoding, decoding.mostBytes() / 2);
+        this.recent = Caffeine.newBuilder()
+                .expireAfterWrite(Duration.ofMinutes(1))
+                .maximumWeight(MOST_KEPT_FIELDS)
+                .<TableName, TableDefinition>weigher((_, table) -> (int) Math.min(
+                        Integer.MAX_VALUE,
+                        table.schemas().size() * table.schema().allFields().count()))
+                .executor(Runnable::run)
+                .build()
+                .asMap();
         this.poster = new Poster(
                 client.drawId(),
-                Caffeine.newBuilder()
-                        .expireAfterWrite(Duration.ofMinutes(1))
-                        .maximumWeight(MOST_KEPT_FIELDS)
-                        .<TableName, TableDefinition>weigher((_, table) -> (int) Math.min(
-                                Integer.MAX_VALUE,
-                                table.schemas().size()
-                                        * table.schema().allFields().count()))
-                        .executor(Runnable::run)
-                        .build()
-                        .asMap(),
+                recent,
                 () -> dateOfAPost(client.scheduler().wallMillis(), store));
     }
 
@@ -86,8 +88,12 @@ public final class RowsApi {
         // Counted as if it had come plain, so that a busy node refuses it before the work of decoding.
         exchange.countBytes(input.plainBytes() - bytes.length);
         Caller caller = client.caller(exchange);
+        var body = new PostedBody(exchange, input, memory, bulk);
+        if (body.needsLatestRules()) {
+            recent.remove(table);
+        }
         try {
-            long rows = exchange.await(poster.post(caller, table, key, new PostedBody(exchange, input, memory, bulk)));
+            long rows = exchange.await(poster.post(caller, table, key, body));
             return Answer.json(new Posted(rows, notes.isEmpty() ? null : List.copyOf(notes)));
         } catch (TidewaterException refusal) {
             throw how.explain(refusal, bytes);

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionsApi {
     private static final String TRANSACTION = "/v1/tables/{table}/transactions/{name}";
 
+    /** The bytes of white space and of byte-order marks, in UTF-8 and UTF-16. */
+    private static final String BLANKS = " \t\r\n\0\357\273\277\376\377";
+
     record Opened(String handle, long commits, @Nullable String cursor) {}
 
     /** @param handle for the holder's next commit */
@@ -88,6 +91,9 @@ public final class TransactionsApi {
         byte[] rows = exchange.takeBody();
         Optional<String> replace = given.text("replace");
         if (replace.isPresent()) {
+            if (cameOutEmpty(exchange, rows)) {
+                throw replacesByNothing("the body is empty");
+            }
             replace(exchange, writer, rows, replace.get());
             return committed(handle, writer);
         }
@@ -154,12 +160,30 @@ public final class TransactionsApi {
                 .reversed();
     }
 
+    /** A request that announces no body has none on purpose. */
+    private static boolean cameOutEmpty(Exchange exchange, byte[] body) {
+        boolean announced = body.length > 0
+                || exchange.header("content-type") != null
+                || exchange.header("transfer-encoding") != null;
+        return announced && IntStream.range(0, body.length).allMatch(at -> BLANKS.indexOf(body[at] & 0xFF) >= 0);
+    }
+
+    private static TidewaterException replacesByNothing(String why) {
+        return new TidewaterException(
+                ErrorCode.BAD_ROWS,
+                why + ", as after a failed export, so nothing was replaced. To remove the rows that pass the filter"
+                        + " and store none, send commit-parts with \"parts\": []");
+    }
+
     private Answer commitParts(Exchange exchange) {
         Parameters given = exchange.parameters().only();
         PartsToCommit body = StrictReader.JSON.read(exchange.takeBody(), PartsToCommit.class);
         var writer = WriterHandle.parse(body.handle());
         var handle = CommitHandle.parse(writer.right());
         List<Part> parts = body.parts().stream().map(Part::parse).toList();
+        if (body.replace() != null && !parts.isEmpty() && parts.stream().allMatch(part -> part.batches() == 0)) {
+            throw replacesByNothing("every part is empty");
+        }
         TableDefinition table = client.describe(exchange);
         exchange.await(client.transactions(exchange)
                 .resume(writer.view(table), given.path("name"), handle)
