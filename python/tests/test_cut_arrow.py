@@ -1,7 +1,9 @@
 """Arrow that was cut: by a producer that died between two record batches, or by pyarrow into chunks."""
 
 import io
+import json
 from types import SimpleNamespace
+from urllib.request import Request, urlopen
 from uuid import uuid4
 
 import pyarrow as pa
@@ -50,3 +52,24 @@ def test_a_files_columns_may_be_read_in_unequal_chunks(monkeypatch: pytest.Monke
     monkeypatch.setattr(_parquet, "chunks_of", lambda _: [])
 
     assert pa.Table.from_batches(_parquet.decode(b"", wanted, schema)).to_pylist() == rows.to_pylist()
+
+
+def test_a_body_that_came_out_empty_replaces_no_rows(tw: Client, cluster: Cluster) -> None:
+    table = tw.create_table(f"cut.t{uuid4().hex}", {"id": "int64"}).name
+    post(cluster, f"/{table}/rows", b'{"id": 1} {"id": 2}')
+    job = f"/{table}/transactions/job"
+    handle = post(cluster, f"{job}/open")["handle"]
+    commit = f"{job}/commit?handle={handle}&replace=id%3D1"
+    of_parts = {"handle": handle, "replace": "id = 2", "parts": [post(cluster, f"/{table}/parts")["part"]]}
+
+    for kind in ("application/x-ndjson", "application/x-www-form-urlencoded"):
+        for body in (b"", b"\r\n", b"\xef\xbb\xbf"):
+            assert post(cluster, commit, body, kind).get("code") == "bad_rows"
+    assert post(cluster, f"{job}/commit-parts", json.dumps(of_parts).encode()).get("code") == "bad_rows"
+    assert tw.scan(table).count() == 2
+
+    with urlopen(Request(f"{cluster.urls[0]}/v1/tables{commit}", method="POST")) as without_a_body:
+        of_parts |= {"handle": json.load(without_a_body)["handle"], "parts": []}
+    assert tw.scan(table).count() == 1
+    post(cluster, f"{job}/commit-parts", json.dumps(of_parts).encode())
+    assert tw.scan(table).count() == 0

@@ -1,11 +1,15 @@
 """Which way a scan's rows travel, and what a job does when that way fails."""
 
 import gc
+import pickle
 import socket
+import struct
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 from typing import Any
+from uuid import uuid4
 
 import duckdb
 import pyarrow as pa
@@ -14,7 +18,7 @@ from conftest import Cluster
 from yarl import URL
 
 import tidewater
-from tidewater import Client, Receipt, TidewaterError, _duckdb, _store
+from tidewater import Client, Receipt, TidewaterError, _duckdb, _parquet, _store
 
 NODES = 1
 FILES, ROWS_IN_A_FILE = 4, 1500
@@ -162,3 +166,44 @@ def test_a_page_whose_header_names_another_encoding_is_not_decoded(
 def test_an_unknown_source_is_refused() -> None:
     with pytest.raises(TidewaterError, match="store, node or off"):
         tidewater.connect("127.0.0.1:1", files="bucket").scan("a.b").count()  # type: ignore[arg-type]
+
+
+def test_a_pickled_receipt_keeps_its_clients_source(of_rows: Client, table: str, requests: Requests) -> None:
+    assert pickle.loads(pickle.dumps(of_rows.checkpoint(table))).to_arrow().num_rows == len(IDS)
+    assert requests.count == 0
+
+
+def test_a_handlers_timeout_is_not_taken_for_a_damaged_file(receipt: Receipt, monkeypatch: pytest.MonkeyPatch) -> None:
+    def alarm(*_: object) -> None:
+        raise TimeoutError
+
+    monkeypatch.setattr(_parquet, "open_file", alarm)
+
+    with pytest.raises(TimeoutError):
+        receipt.to_arrow()
+
+
+@each_reader
+def test_plain_values_are_not_read_as_indexes(
+    tw: Client, monkeypatch: pytest.MonkeyPatch, read: Callable[[Receipt], pa.Table]
+) -> None:
+    """The column's first page has a dictionary. In the others, any value would do for the start of a run."""
+    as_runs = [struct.unpack("<d", bytes.fromhex("01 808040 00") + n.to_bytes(2) + b"@")[0] for n in range(60_000)]
+    values = as_runs[:2] * 70_000 + as_runs
+    rows = pa.table({"v": values, "padding": [Random(n).randbytes(20) for n in range(len(values))]})
+    with tw.stream(name := tw.create_table(f"files.t{uuid4().hex}", rows).name, "job") as stream:
+        stream.append(rows)
+    fetch, swapped = _store.Store._read, []
+    plain, indexed = bytes.fromhex("1500 1506 1506"), bytes.fromhex("1510 1506 1506")
+
+    async def garbled(store: Any, url: URL, offset: int, into: memoryview) -> None:
+        await fetch(store, url, offset, into)
+        if indexed in bytes(into) and plain in bytes(into):
+            into[:] = bytes(into).replace(plain, indexed, 1)
+            swapped.append(offset)
+
+    monkeypatch.setattr(_store.Store, "_read", garbled)
+
+    with suppress(duckdb.Error, TidewaterError):
+        assert read(tw.checkpoint(name))["v"].equals(rows["v"])
+    assert swapped

@@ -9,7 +9,6 @@ from uuid import uuid4
 import pandas as pd
 import pyarrow as pa
 import pytest
-from conftest import known
 from test_signals import Preempted, preempt, with_signal
 
 from tidewater import Client, TidewaterError, Transaction, _parts
@@ -131,13 +130,16 @@ def test_a_signal_that_raises_stop_iteration_drops_no_row(tw: Client, table: str
     assert tw.scan(table).count() == 3 * whole
 
 
-@known("a Series whose labels are not all text is taken for a Series of rows")
-def test_a_series_with_other_labels_is_not_set_aside_cell_by_cell(tw: Client, table: str) -> None:
-    rejected: list[object] = []
-    out = tw.transaction(table, "job", on_rejected=lambda row, _: rejected.append(row))
+@pytest.mark.parametrize("cells", [{"id": 1, 0: "a"}, {0: 1, 1: "a"}, {"id": 1, 0: {"id": 2}}])
+def test_a_series_with_other_labels_is_not_set_aside_cell_by_cell(tw: Client, table: str, cells: object) -> None:
+    out = tw.transaction(table, "job", on_rejected=lambda *_: pytest.fail("the handler got a cell"))
 
-    with suppress(TypeError):
-        out.append([pd.Series({"id": 1, 0: "a"})])
+    with pytest.raises(TypeError, match="one row"):
+        out.append([pd.Series(cells)])
 
-    if len(rejected) > 1:
-        pytest.fail("the handler got cells")
+
+def test_nor_is_a_row_that_stands_alone(tw: Client, table: str) -> None:
+    stream = tw.stream(table, "job", on_rejected=lambda *_: pytest.fail("the handler got a cell"))
+
+    with stream, pytest.raises(TypeError, match="one row"):
+        stream.append(pd.Series({"id": 1, "text": "a"}))

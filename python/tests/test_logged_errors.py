@@ -122,3 +122,39 @@ def test_but_a_job_may_outlive_a_thread_that_failed(table: str, tmp_path: Path, 
     done = run(THREADS + end, tmp_path, table)
 
     assert (done.returncode, "may not be stored" in done.stderr) == (0, False), done.stderr
+
+
+WORKERS = """
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+pool = ThreadPoolExecutor(4)
+async def task(): work()
+async def unawaited(): await asyncio.wait([asyncio.create_task(task())])
+async def awaited(begin):
+    with contextlib.suppress(Exception): await asyncio.ensure_future(begin())
+def share(): stream.append([dict(id=9)]).result()
+"""
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        ("in_thread(work)", 1),
+        ("in_thread(work); os._exit(0)", 1),
+        ("asyncio.run(unawaited())", 1),
+        ("pool.submit(work)", 1),
+        ("for _ in range(200): pool.submit(share)", 1),
+        ("in_thread(share); in_thread(share)", 1),
+        ("in_thread(share); in_thread(handle)", 0),
+        ("with contextlib.suppress(Exception): pool.submit(work).result()", 0),
+        ("print(pool.submit(work).exception())", 0),
+        ("print([pool.submit(work).exception()])", 0),
+        ("asyncio.run(awaited(task))", 0),
+        ("asyncio.run(awaited(lambda: asyncio.to_thread(work)))", 0),
+        ("all = [pool.submit(share) for _ in range(200)]; pool.shutdown(); print(all[0].exception())", 0),
+    ],
+)
+def test_an_error_that_only_ends_a_worker_fails_the_job(table: str, tmp_path: Path, end: str, status: int) -> None:
+    done = run(THREADS + WORKERS + end, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr

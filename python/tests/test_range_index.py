@@ -1,17 +1,18 @@
 """Arrow keeps an evenly spaced index of pandas' only as a note in its schema."""
 
-from contextlib import suppress
 from uuid import uuid4
 
 import pandas
 import pyarrow as pa
 import pytest
-from conftest import Cluster, known
+from conftest import Cluster
 from test_values import post
 
 from tidewater import Client, TidewaterError
+from tidewater._batches import stream_of
 
 NODES = 1
+ARROW = "application/vnd.apache.arrow.stream"
 FRAME = pandas.DataFrame({"v": ["a", "b"]}, pandas.RangeIndex(101, 103, name="id"))
 
 
@@ -73,22 +74,37 @@ def test_a_table_that_would_gain_the_column_refuses_the_note(tw: Client, cluster
     with tw.stream(table, "job") as stream, pytest.raises(TidewaterError, match="preserve_index=True"):
         stream.append(rows)
     for route in ("rows", "parts"):
-        reply = post(cluster, f"/{table}/{route}", body.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream")
+        reply = post(cluster, f"/{table}/{route}", body.getvalue().to_pybytes(), ARROW)
         assert "preserve_index=True" in reply.get("message", "")
 
 
-@known("N325: a note is judged by current names, and by what the writer remembers of the table's rules")
-@pytest.mark.parametrize("change", ["renamed", "gains since"])
-def test_a_note_is_refused_after_a_change_to_the_table(tw: Client, change: str) -> None:
-    table = create(tw, {"v": "string"} | ({"id": "int64"} if change == "renamed" else {}))
-    if change == "renamed":
+@pytest.mark.parametrize("way", ["stream", "rows", "parts"])
+@pytest.mark.parametrize("change", ["renamed before", "renamed and added", "added", "gains"])
+def test_a_note_is_refused_after_a_change_to_the_table(tw: Client, cluster: Cluster, change: str, way: str) -> None:
+    table, rows = create(tw, {"v": "string", "id" if change == "renamed before" else "w": "int64"}), pa.table(FRAME)
+    if change == "renamed before":
         tw.rename_column(table, "id", "number")
+    assert post(cluster, f"/{table}/rows", b'{"v": "first"}') == {"rows": 1}
 
     with tw.stream(table, "job") as stream:
-        if change == "gains since":
+        if change == "gains":
             tw.gain_columns(table)
-        with suppress(TidewaterError):
-            stream.append(pa.Table.from_pandas(FRAME))
+        elif "added" in change:
+            tw.add_column(table, "id", "int64")
+        if change == "renamed and added":
+            tw.rename_column(table, "id", "number")
+        if way == "stream":
+            with pytest.raises(TidewaterError, match="preserve_index=True"):
+                stream.append(rows)
+        else:
+            reply = post(cluster, f"/{table}/{way}", bytes(stream_of(rows)), ARROW)
+            assert "preserve_index=True" in reply.get("message", "")
 
-    if tw.scan(table).count():
-        pytest.fail("the rows were stored without their ids")
+
+def test_a_note_of_a_dropped_column_does_no_harm(tw: Client, cluster: Cluster) -> None:
+    table, rows = create(tw, {"v": "string", "id": "int64"}), pa.table(FRAME)
+    tw.drop_column(table, "id")
+
+    with tw.stream(table, "job") as stream:
+        assert stream.append(rows).result() == 2
+    assert post(cluster, f"/{table}/rows", bytes(stream_of(rows)), ARROW) == {"rows": 2}

@@ -3,38 +3,46 @@
 import dis
 import itertools
 import sys
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
-from types import FrameType
+from pathlib import Path
+from types import CodeType, FrameType
 from typing import Any
 from uuid import uuid4
 
+import pandas
 import pyarrow as pa
 import pytest
-from conftest import known
 
 from tidewater import Client, _objects, _parts
 
 NODES = 1
+PACKAGE = str(Path(_parts.__file__).parent)
 
 
 def stop(*_: object) -> None:
     raise StopIteration
 
 
-def stopped_at_a_loops_end(jump: int, work: Callable[[], object]) -> bool:
-    """Python runs handlers there, and a generator does not always guard it. False if there were fewer jumps."""
-    jumps = itertools.count()
+def stopped_at(struck: set[tuple[CodeType, int, int]], work: Callable[[], object]) -> None:
+    """Raises at a place where Python runs handlers, and that is not among those struck before."""
+    before, visits = len(struck), Counter[tuple[CodeType, int]]()
 
     def trace(frame: FrameType, event: str, _: object) -> Any:
-        if not frame.f_code.co_filename.endswith(("_parts.py", "_lookahead.py")):
+        code = frame.f_code
+        if not code.co_filename.startswith(PACKAGE):
             return None
         frame.f_trace, frame.f_trace_opcodes = trace, True
-        jumps_back = event == "opcode" and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "JUMP_BACKWARD"
-        if jumps_back and next(jumps) == jump:
-            stop()
+        if (event, dis.opname[code.co_code[frame.f_lasti]]) in (("opcode", "JUMP_BACKWARD"), ("call", "RESUME")):
+            # A function's start is another place for each line that calls it.
+            at = frame.f_back if event == "call" and frame.f_back else frame
+            visits[place := (code, hash((at.f_code, at.f_lasti)))] += 1
+            if visits[place] <= 2 and (*place, visits[place]) not in struck and len(struck) == before:
+                struck.add((*place, visits[place]))
+                stop()
         return trace
 
     sys.settrace(trace)
@@ -42,7 +50,15 @@ def stopped_at_a_loops_end(jump: int, work: Callable[[], object]) -> bool:
         work()
     finally:
         sys.settrace(None)
-    return next(jumps) > jump
+
+
+def every_place() -> Iterator[Callable[[Callable[[], object]], None]]:
+    struck: set[tuple[CodeType, int, int]] = set()
+    for tries in itertools.count():
+        if len(struck) < tries:
+            break
+        yield partial(stopped_at, struck)
+    assert len(struck) > 10
 
 
 @pytest.fixture
@@ -50,22 +66,45 @@ def table(tw: Client) -> str:
     return tw.create_table(f"out.t{uuid4().hex}", {"id": "int64", "times": pa.list_(pa.timestamp("us", "UTC"))}).name
 
 
-@pytest.mark.parametrize("as_reader", [False, pytest.param(True, marks=known("a generator ends there in silence"))])
-def test_an_append_takes_every_row_or_raises(tw: Client, table: str, as_reader: bool) -> None:
-    rows, commits = pa.table({"id": [1, 2, 3]}), 0
-    for jump in itertools.count():
-        out, struck = tw.transaction(table, "job"), True
-        given = rows.to_reader(1) if as_reader else iter(rows.to_pylist())
+ROWS = [{"id": id, "times": [datetime(2030, 1, day, tzinfo=UTC) for day in (1, 2, 3)]} for id in (1, 2, 3)]
+INPUTS: dict[str, Callable[[], Any]] = {
+    "iterator": lambda: iter(ROWS),
+    "text": lambda: [ROWS[0], ROWS[1] | {"id": "2"}, ROWS[2] | {"id": "3"}],
+    "reader": lambda: pa.Table.from_pylist(ROWS).to_reader(1),
+    "tables": lambda: [pa.Table.from_pylist([row]) for row in ROWS],
+    "lazy cells": lambda: pandas.DataFrame(ROWS).assign(times=lambda frame: frame["times"].map(iter)),
+}
+
+
+@pytest.mark.parametrize("kind", INPUTS)
+def test_an_append_takes_every_row_or_raises(tw: Client, table: str, kind: str) -> None:
+    commits = 0
+    for stopped in every_place():
+        out = tw.transaction(table, "job")
         with suppress(RuntimeError, StopIteration):
-            struck = stopped_at_a_loops_end(jump, partial(out.append, given))
+            stopped(partial(out.append, INPUTS[kind]()))
             out.commit()
             commits += 1
-        if not struck:
-            break
 
-    assert jump > 3
-    if tw.scan(table).count() != 3 * commits:
-        pytest.fail("a commit lacks rows")
+    assert commits
+    assert tw.scan(table).to_arrow().sort_by("id").to_pylist() == [row for row in ROWS for _ in range(commits)]
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("limit", [None, 8])
+def test_a_scan_gives_every_row_or_raises(tw: Client, table: str, limit: int | None) -> None:
+    with tw.stream(table, "job") as stream:
+        for _ in range(2):
+            stream.append(ROWS)
+            tw.checkpoint(table)
+        stream.append(ROWS)
+    counts = set()
+
+    for stopped in every_place():
+        with suppress(RuntimeError, StopIteration):
+            stopped(lambda: counts.add(tw.scan(table, limit=limit).to_arrow().num_rows))
+
+    assert counts == {limit or 9}
 
 
 def test_a_commit_leaves_no_part_out(tw: Client, table: str, monkeypatch: pytest.MonkeyPatch) -> None:

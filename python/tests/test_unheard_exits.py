@@ -299,3 +299,12 @@ def test_an_exit_handlers_close_does_not_wait_for_a_failed_stream(table: str, tm
 def test_the_wrapped_exec_functions_pass_for_the_originals() -> None:
     assert pickle.loads(pickle.dumps(os.execv)) is os.execv
     assert (os.execve in os.supports_fd) == any(each.__name__ == "execve" for each in os.supports_fd)
+
+
+@pytest.mark.parametrize(("name", "call"), [("_exit", "end(0)"), ("execv", "end('/bin/true', ['true'])")])
+def test_an_end_that_was_imported_first_waits_too(
+    cluster: Cluster, table: str, tmp_path: Path, name: str, call: str
+) -> None:
+    said = run_on_frozen_nodes(cluster, FREEZE + call, tmp_path, table, f"from os import {name} as end\n{PRELUDE}")
+
+    assert "may not be stored" in said and said.endswith("exit 1"), said

@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+import warnings
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from datetime import timedelta
 from pathlib import Path
@@ -175,9 +176,12 @@ class Client:
     def apply_default_retention(self, namespace: str, *, overwrite: bool = False, dry_run: bool = False) -> list[str]:
         """Copies the default to the tables that have its column, and returns their names.
 
-        Only `overwrite` replaces a table's own retention.
+        Only `overwrite` replaces a table's own retention. It warns of each table that it skips for having changed.
         """
-        return self._run(lambda router: Namespaces(router).apply_retention(namespace, overwrite, dry_run))
+        done = self._run(lambda router: Namespaces(router).apply_retention(namespace, overwrite, dry_run))
+        for name in [name for name in done if not done[name]]:
+            warnings.warn(f"skipped {name}, which has changed since it was listed", RuntimeWarning, stacklevel=2)
+        return [name for name in done if done[name]]
 
     def describe_namespace(self, namespace: str) -> Namespace:
         return self._run(lambda router: Namespaces(router).describe(namespace))
@@ -360,17 +364,18 @@ class Client:
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle says where the cluster is. It may be saved anywhere, so it never holds the token."""
         settings = self._settings() if self._current is None else self._current.settings
-        return _client_of, (",".join(settings.seeds), settings.ca_file, settings.connect_timeout)
+        return _client_of, (",".join(settings.seeds), settings.ca_file, settings.connect_timeout, self._files)
 
 
-def _client_of(url: str, ca_file: str | None, connect_timeout: float | None) -> Client:
+def _client_of(url: str, ca_file: str | None, connect_timeout: float | None, files: FileSource | None = None) -> Client:
     """Copies share a client, which borrows the token of any that this process has used for the same nodes."""
     with _lock:
         used = [client._current.settings for client in list(_clients) if client._current is not None]
         token = next((each.token for each in used if each.token and ",".join(each.seeds) == url), None)
-        if (copy := _copies.get((url, token))) is None or copy._closed:
+        if (copy := _copies.get((url, token, files))) is None or copy._closed:
             here = ca_file if ca_file and os.path.exists(ca_file) else None
-            copy = _copies[url, token] = Client(url, token=token, ca_file=here, connect_timeout=connect_timeout)
+            copy = Client(url, token=token, ca_file=here, connect_timeout=connect_timeout, files=files)
+            _copies[url, token, files] = copy
         return copy
 
 
@@ -381,7 +386,7 @@ def _renew_lock() -> None:
 
 _lock = threading.RLock()
 _clients: WeakSet[Client] = WeakSet()
-_copies: dict[tuple[str, str | None], Client] = {}
+_copies: dict[tuple[str, str | None, FileSource | None], Client] = {}
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_renew_lock)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from enum import StrEnum
+from threading import get_native_id
 from typing import Any, Self
 
 
@@ -50,11 +51,25 @@ class TidewaterError(Exception):
 
     def __init__(self, code: ErrorCode, message: str) -> None:
         super().__init__(code, message)
+        # The threads that have looked at it.
+        self._readers: set[int] = set()
         self.code = code
         self.message = message
 
+    def __getattribute__(self, name: str) -> Any:
+        if name in ("code", "message", "args"):
+            vars(self).setdefault("_readers", set()).add(get_native_id())
+        return super().__getattribute__(name)
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}{self.args!r}"
+
     def __str__(self) -> str:
         return f"{self.message} ({self.code})"
+
+    def _again(self) -> "TidewaterError":
+        """A copy to raise, which does not count as a look at this one."""
+        return TidewaterError(vars(self)["code"], vars(self)["message"])
 
     @classmethod
     def from_reply(cls, reply: Mapping[str, Any]) -> Self:

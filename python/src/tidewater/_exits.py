@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from types import ModuleType
 from typing import NoReturn
 
 from tidewater._optional import if_imported
@@ -39,11 +40,21 @@ def is_ending() -> bool:
     return _ending
 
 
-def _wrap_exit() -> None:
-    """Forked children end through `os._exit`, which runs no handlers. The platform's own module has it too."""
-    for module in (os, sys.modules[os.name]):
-        if module._exit is _exit:
-            vars(module)["_exit"] = _exit_once_stored
+def _wrap_sudden_ends() -> None:
+    """Neither `os._exit`, by which forked children end, nor an exec runs handlers. Other execs call these two.
+
+    Any module that has imported one of them already is given its wrapper too.
+    """
+    wrappers: dict[int, Callable[..., NoReturn]] = {id(_exit): _exit_once_stored}
+    for execute in (os.execv, os.execve):
+        wrappers[id(execute)] = _once_stored(execute)
+        if execute in os.supports_fd:
+            os.supports_fd.add(wrappers[id(execute)])
+    for name, module in sys.modules.copy().items():
+        if issubclass(type(module), ModuleType) and name != __name__:
+            # Asking a lazy module for its names would load it.
+            names = ModuleType.__getattribute__(module, "__dict__")
+            names.update({key: wrappers[id(value)] for key, value in names.copy().items() if id(value) in wrappers})
 
 
 def _exit_once_stored(status: int) -> NoReturn:
@@ -51,16 +62,6 @@ def _exit_once_stored(status: int) -> NoReturn:
     if operator.index(status) % 256 == 0:
         _store_or_fail()
     _exit(status)
-
-
-def _wrap_exec() -> None:
-    """An exec runs no handlers either. The other functions of its family call these two."""
-    for name in ("execv", "execve"):
-        execute = getattr(os, name)
-        wrapped = _once_stored(execute)
-        vars(os)[name] = vars(sys.modules[os.name])[name] = wrapped
-        if execute in os.supports_fd:
-            os.supports_fd.add(wrapped)
 
 
 def _once_stored(execute: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
@@ -105,6 +106,7 @@ def note_append_in_callback(outbox: Outbox) -> None:
 def _flush_or_fail() -> None:
     global _flushing
     _flushing = True
+    Outbox.recall_from_workers()
     _flush_once_or_fail(Outbox.unsettled())
     began = time.monotonic()
     while _from_callbacks and time.monotonic() - began < _from_callbacks[0].loop.patience:
@@ -175,8 +177,7 @@ def _import_thread_pools() -> None:
 
 
 _import_thread_pools()
-_wrap_exit()
-_wrap_exec()
+_wrap_sudden_ends()
 _watch_finalizers()
 atexit.register(_ExitHandler())
 

@@ -7,7 +7,7 @@ behind a refused one would give one offset two meanings, and a late copy of the 
 
 import re
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
@@ -22,10 +22,11 @@ import pyarrow.compute as pc
 from . import _frames, _objects, _schema, _tagged
 from ._batches import PART_BYTES, check_size, divide, stream_of
 from ._errors import ErrorCode, TidewaterError
-from ._iterables import Cells
+from ._iterables import Cells, named_values
 from ._lookahead import Lookahead, sample_of
 from ._native import Encoder
 from ._protocol import Message
+from ._unbroken import mapped, unbroken
 
 _CONVERSIONS_AT_ONCE = 4
 _DICTS_AT_A_TIME = 5000
@@ -98,6 +99,8 @@ class Writer(Protocol):
 
     def gains_now(self) -> bool: ...
 
+    def has_place_now(self, name: str) -> bool: ...
+
 
 class Fitter:
     """Fits rows to one schema. `later_id` is that schema's id, unless the writer was opened in it. Thread-safe."""
@@ -167,16 +170,15 @@ class Fitter:
         """
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
-        if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
+        if _frames.is_series_of_objects(rows):
+            # Arrow would guess one type for each key, and force every value into it.
+            rows = self._rows_in(rows)
+        if _frames.is_frame_of("polars", rows) and any(mapped(_frames.is_beyond_arrow, rows.dtypes)):
             if len(rows):
                 self._check_columns(rows.columns, [_sample_of_polars(series) for series in rows])
-            typed = [series for series in rows if not _frames.is_beyond_arrow(series.dtype)]
-            types = {series.name: series.head(0).to_arrow().type for series in typed}
-            rows = self._with_singles(_frames.dicts_of_polars(rows), types)
-        elif _frames.is_series_of_objects(rows):
-            # Arrow would guess one type for each key, and force every value into it.
-            rows = _frames.objects_of(rows)
-        if _frames.is_frame_of("pandas", rows):
+            dicts = _frames.dicts_of_polars(rows)
+            parts, row_at = self._row_by_row(dicts, _frames.typed_columns_of(rows), rejected), dicts.__getitem__
+        elif _frames.is_frame_of("pandas", rows):
             frame = _frames.with_named_index(rows)
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
         elif hasattr(rows, "__arrow_c_stream__"):
@@ -212,15 +214,41 @@ class Fitter:
         """Some may have brought new columns."""
         if (latest := self.latest).later_id == self.later_id:
             return self.joined(tables)
-        return latest.joined(list(map(latest.moved_here, tables)))
+        return latest.joined(list(mapped(latest.moved_here, tables)))
 
     def joined(self, tables: list[pa.Table]) -> pa.Table:
         if len(tables) > 1 and any(table.schema != tables[0].schema for table in tables):
             wide = self._with_doubles
             tables = [
-                pa.Table.from_arrays(list(map(_as_type, each.columns, wide.types)), schema=wide) for each in tables
+                pa.Table.from_arrays([_as_type(each[at], kind) for at, kind in enumerate(wide.types)], schema=wide)
+                for each in tables
             ]
         return tables[0] if len(tables) == 1 else pa.concat_tables(tables)
+
+    def _rows_in(self, series: Any) -> list[Any]:
+        """A pandas Series may itself be a row, whose cells must not be set aside as rows."""
+        items = _frames.objects_of(series)
+        are_rows = [named_values(item) is not None for item in items if item is not None]
+        if hasattr(series, "index") and not all(are_rows):
+            names = [label for label in series.index if isinstance(label, str)]
+            if not any(are_rows) or any(mapped(self._has, names)):
+                raise TypeError("append takes rows, and this Series holds the cells of one row: give row.to_dict()")
+        return items
+
+    def _row_by_row(
+        self, rows: list[dict[str, Any]], typed: dict[str, Any], rejected: dict[int, str], *, declared: bool = True
+    ) -> list[pa.Table]:
+        """Rows that were made from these columns, among others. Text that was declared so is judged as Arrow first."""
+        numbers = {field.name.strip().lower(): field for field in self.schema if _frames.holds(field.type, _is_number)}
+        refused: dict[int, str] = {}
+        for name, column in typed.items() if declared else ():
+            if (field := numbers.get(name.strip().lower())) and (text := _frames.readable_text(column)) is not None:
+                alone = Fitter(pa.schema([field]), self._convert, self._on_rejected)
+                alone._from_arrow(pa.table([text], [field.name]), refused, declared=True)
+        rows = self._with_singles(rows, {name: column.type for name, column in typed.items()})
+        parts = self._from_dicts([None if at in refused else row for at, row in enumerate(rows)], rejected)
+        rejected |= refused
+        return parts
 
     def _copies(self, rows: Iterable[Any], taken: list[tuple[Any, Any]]) -> Iterator[Any]:
         """Each row as it is when it is given. For a handler, `taken` gets the job's own object beside it."""
@@ -246,7 +274,8 @@ class Fitter:
         def following() -> Iterable[Any]:
             return chain(*under_way, left.tagged(self._cells), () if rest is None else rest.tagged(self._cells))
 
-        def inexact() -> Iterator[_Piece]:
+        @unbroken
+        def inexact() -> Generator[_Piece]:
             start, size = 0, 0
             while some := left.take(_DICTS_AT_A_TIME):
                 table, others = _objects.pack(some, list(self._packers.values()), self.schema)
@@ -278,8 +307,8 @@ class Fitter:
         table = _frames.sliceable(given)
         if table is None:
             self._check_columns(given.column_names, [_sample_of_arrow(column) for column in given.columns])
-            types = {field.name: field.type for field in given.schema}
-            return self._from_dicts(self._with_singles(given.to_pylist(), types), rejected)
+            typed = dict(zip(given.column_names, given.columns, strict=True))
+            return self._row_by_row(given.to_pylist(), typed, rejected, declared=declared)
         # A check costs as much for each column of a part as for thousands of its rows.
         if (whole := _frames.as_table(table, self.schema)) is not None:
             return [whole]
@@ -309,14 +338,16 @@ class Fitter:
         """The note outlives a sort, so the values that it stands for could land beside the wrong rows."""
         present = {name.strip().lower() for name in given.names}
         absent = {name.lower() for name in self.schema.names} - present
-        gains = self._writer is not None and self._writer.gains
         try:
-            noted = _frames.noted_ranges(given) if absent or gains else []
+            noted = _frames.noted_ranges(given)
         except ValueError:
+            if not absent and not (self._writer is not None and self._writer.gains):
+                return
             why = "what pandas noted in the Arrow table is damaged, and may stand for a column that it lacks"
             raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: if not, use replace_schema_metadata()") from None
         for name in noted:
-            if name.strip().lower() in absent or (gains and name.strip().lower() not in present):
+            plain = name.strip().lower()
+            if plain in absent or (plain not in present and self._writer and self._writer.has_place_now(plain)):
                 why = f'"{name}" is a pandas index of which the Arrow table has only a note, and would be null'
                 how = "append the frame itself, or make the table with preserve_index=True"
                 raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: {how}")
@@ -327,10 +358,10 @@ class Fitter:
         if not len(frame.columns):
             raise TidewaterError(ErrorCode.BAD_ROWS, "the input has rows but no columns")
         names, series = [str(name) for name in frame.columns], [column for _, column in frame.items()]
-        columns = list(map(self._from_series, names, series))
+        columns = [self._from_series(name, each) for name, each in zip(names, series, strict=True)]
         if all(column is not None for column in columns):
             return self._from_arrow(pa.Table.from_arrays(columns, names), rejected)
-        objects = list(map(_frames.objects_of_pandas, series))
+        objects = list(mapped(_frames.objects_of_pandas, series))
         pairs = zip(columns, objects, strict=True)
         self._check_columns(
             names, [_sample_of(each) if exact is None else _sample_of_arrow(exact) for exact, each in pairs]
@@ -466,6 +497,10 @@ class Fitter:
         sources: list[int | None] = list(range(packed.num_rows))
         for at in stand_ins:
             sources[at] = None
+        if accepted and self.latest.later_id != self.later_id:
+            # The rows will be fitted again, and a required column would refuse a stand-in's null.
+            sound = min(set(range(packed.num_rows)).difference(stand_ins))
+            packed = packed.take(pc.fill_null(pa.array(sources, pa.int32()), sound))
         for source, at in enumerate(accepted, packed.num_rows):
             sources[at] = source
         both = self._united([packed, converted]) if accepted else packed
@@ -483,6 +518,10 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
         return frozenset([*rows.columns, *(name for name in rows.index.names if name is not None)])
     # What pandas notes in an Arrow table may stand for a column.
     return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
+
+
+def _is_number(arrow: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(arrow) or pa.types.is_floating(arrow) or pa.types.is_decimal(arrow))
 
 
 def _is_vague(sample: pa.DataType) -> bool:

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from datetime import date
 from decimal import Decimal
 from math import isnan
@@ -13,6 +14,7 @@ import pyarrow.compute as pc
 from tidewater._optional import if_imported
 
 from ._iterables import Allowance, Lazy, TooMuchError
+from ._unbroken import mapped
 
 _TEXT = (pa.string(), pa.large_string())
 _BYTES = (pa.binary(), pa.large_binary())
@@ -96,7 +98,7 @@ def objects_of_pandas(series: Any) -> list[Any]:
     given = list(series.array) if str(series.dtype).lower() == "float32" else series.tolist()
     values = [None if missing else value for value, missing in zip(given, series.isna().tolist(), strict=True)]
     numpy = if_imported("numpy")
-    if series.dtype == object and any(map(_has_items, set(map(type, values)))):
+    if series.dtype == object and any(mapped(_has_items, set(map(type, values)))):
         return [_without_nan_unless_vast(numpy, value) for value in values]
     return values
 
@@ -151,7 +153,7 @@ def is_beyond_arrow(polars_type: Any) -> bool:
     """Arrow has no such types, and Polars would export the addresses of its objects."""
     parts = [part.dtype for part in getattr(polars_type, "fields", [])]
     parts += [polars_type.inner] if hasattr(polars_type, "inner") else []
-    return str(polars_type) in {"Object", "Int128", "UInt128"} or any(map(is_beyond_arrow, parts))
+    return str(polars_type) in {"Object", "Int128", "UInt128"} or any(mapped(is_beyond_arrow, parts))
 
 
 def dicts_of_polars(frame: Any) -> list[dict[str, Any]]:
@@ -169,13 +171,41 @@ def _in_microseconds(polars_type: Any) -> Any:
 
 
 def _with_times_as(polars_type: Any, replace: Callable[[Any], Any]) -> Any:
+    def of_leaf(leaf: Any) -> Any:
+        return replace(leaf) if type(leaf).__name__ == "Datetime" and leaf.time_unit == "ns" else leaf
+
+    return _with_leaves(polars_type, of_leaf)
+
+
+def _with_leaves(polars_type: Any, replace: Callable[[Any], Any]) -> Any:
     kind = type(polars_type)
     if hasattr(polars_type, "fields"):
-        return kind({part.name: _with_times_as(part.dtype, replace) for part in polars_type.fields})
+        return kind({part.name: _with_leaves(part.dtype, replace) for part in polars_type.fields})
     if hasattr(polars_type, "inner"):
         size = [polars_type.size] if hasattr(polars_type, "size") else []
-        return kind(_with_times_as(polars_type.inner, replace), *size)
-    return replace(polars_type) if kind.__name__ == "Datetime" and polars_type.time_unit == "ns" else polars_type
+        return kind(_with_leaves(polars_type.inner, replace), *size)
+    return replace(polars_type)
+
+
+def typed_columns_of(frame: Any) -> dict[str, pa.Array]:
+    """The columns of a Polars frame that hold no objects, with integers of 128 bits as text."""
+    columns = {}
+    for series in frame:
+        plain = _with_leaves(series.dtype, lambda leaf: str if str(leaf).endswith("Int128") else leaf)
+        if plain is not str and not is_beyond_arrow(plain):
+            columns[series.name] = series.cast(plain).to_arrow()
+    return columns
+
+
+def readable_text(column: pa.Array | pa.ChunkedArray) -> pa.ChunkedArray | None:
+    """A column that has text in it, laid out so that a node can read it."""
+    if not holds(column.type, lambda part: getattr(part, "value_type", part) in (*_TEXT, pa.string_view())):
+        return None
+    table = sliceable(pa.table([column], ["column"]))
+    if table is None:
+        with suppress(pa.ArrowException, OverflowError):
+            table = sliceable(pa.table([column.to_pylist()], ["column"]))
+    return None if table is None else table.column(0)
 
 
 def with_named_index(frame: Any) -> Any:

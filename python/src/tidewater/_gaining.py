@@ -31,9 +31,19 @@ class WriterColumns:
             return self.fitter
 
     def gains_now(self) -> bool:
-        described = self._start({"op": "describe_table", "table": self._table.name})()
-        self.gains = Table.from_definition(described["definition"]).gains_columns
+        self._describe()
         return self.gains
+
+    def has_place_now(self, name: str) -> bool:
+        """Whether the table would gain a column of this lower-case name, or has one that was ever called so."""
+        schemas = self._describe()["schemas"]
+        ids = {field["id"] for schema in schemas for field in schema["fields"] if field["name"].strip().lower() == name}
+        return self.gains or any(field["id"] in ids for field in schemas[-1]["fields"])
+
+    def _describe(self) -> Message:
+        definition: Message = self._start({"op": "describe_table", "table": self._table.name})()["definition"]
+        self.gains = Table.from_definition(definition).gains_columns
+        return definition
 
     def _fitter_of(self, table: Table, later_id: int | None) -> Fitter:
         convert = {"op": "convert_rows", "table": table.name}

@@ -11,6 +11,8 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
+from ._unbroken import mapped
+
 # About as many as one batch can hold.
 MOST_VALUES = 15_000_000
 
@@ -32,7 +34,7 @@ class Lazy:
     change: Callable[[Any], Any]
 
     def __iter__(self) -> Iterator[Any]:
-        return map(self.change, self.source)
+        return mapped(self.change, self.source)
 
 
 @dataclass(frozen=True)

@@ -1,13 +1,14 @@
 """Shows a node the rows that are still to come, so that a new column's type does not hang on its first values."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from itertools import islice
 from math import inf
 from typing import Any
 
 from . import _objects, _tagged
 from ._iterables import Cells
+from ._unbroken import unbroken
 
 _MOST_ROWS = 1_000_000
 _ROWS_AT_A_TIME = 20
@@ -39,7 +40,8 @@ class Lookahead:
         """Faster than a row at a time."""
         return list(islice(self if self._read else self._unread, count))
 
-    def tagged(self, cells: Cells) -> Iterator[Any]:
+    @unbroken
+    def tagged(self, cells: Cells) -> Generator[Any]:
         """The rows to come, which are still given afterwards."""
         rows, size = islice(self._copies(cells), _MOST_ROWS), 0
         while size < self._most_bytes and (some := [_tagged.tag(row, cells) for row in islice(rows, _ROWS_AT_A_TIME)]):
@@ -55,7 +57,7 @@ class Lookahead:
 
 def sample_of(tagged_rows: Iterable[Any], is_wanted: Callable[[str], bool]) -> bytes:
     """As many of the rows as one call takes, with only the wanted columns."""
-    rows = ({name: row[name] for name in row if is_wanted(name)} for row in tagged_rows if isinstance(row, dict))
+    rows = (isinstance(row, dict) and {name: row[name] for name in row if is_wanted(name)} for row in tagged_rows)
     parts: list[bytes] = []
     size = 0
     while some := list(islice(filter(None, rows), _ROWS_AT_A_TIME)):

@@ -45,12 +45,13 @@ class Namespaces:
         read = await self._call(namespace, {"op": "describe_namespace"})
         return Namespace.from_rules(await self._call(namespace, call | {"from_revision": read["revision"]}))
 
-    async def apply_retention(self, namespace: str, overwrite: bool, dry_run: bool) -> list[str]:
+    async def apply_retention(self, namespace: str, overwrite: bool, dry_run: bool) -> dict[str, bool]:
+        """The tables that were due for the default, and whether each has got it."""
         usual, tables = (await self.describe(namespace)).default_retention, Tables(self.router)
         if usual is None:
             raise TidewaterError(ErrorCode.BAD_REQUEST, f"namespace {namespace} has no default retention")
 
-        async def apply(name: str) -> str | None:
+        async def apply(name: str) -> tuple[str, bool] | None:
             read = await tables.definition(name)
             times = {
                 field["name"].lower(): field["name"]
@@ -65,10 +66,10 @@ class Namespaces:
             except TidewaterError as refusal:
                 if refusal.code not in (ErrorCode.COMMIT_FORGOTTEN, ErrorCode.SCHEMA_CONFLICT):
                     raise
-                return None  # Its retention or its column has changed since it was read.
-            return name
+                return name, False  # Its retention or its column has changed since it was read.
+            return name, True
 
-        return [name for name in await for_each(await self.tables(namespace), apply) if name]
+        return dict(filter(None, await for_each(await self.tables(namespace), apply)))
 
     async def tables(self, namespace: str) -> list[str]:
         """A namespace without tables is an error, since it is likely misspelt."""

@@ -16,6 +16,7 @@ import pyarrow as pa
 from ._batches import Batch
 from ._frames import holds
 from ._objects import exactness_of
+from ._unbroken import mapped
 
 _MOST_ROWS = 500
 
@@ -177,7 +178,7 @@ def _values_of(arrow: pa.DataType) -> _Values:
     is_exact, encode = exactness_of(arrow), _times_of(arrow) if pa.types.is_timestamp(arrow) else _decimals_of(arrow)
 
     def checked(values: list[Any]) -> bytes:
-        _require(all(map(is_exact, values)))
+        _require(all(mapped(is_exact, values)))
         return encode(values)
 
     return checked
@@ -195,7 +196,7 @@ def _decimals_of(arrow: pa.DataType) -> _Values:
         above, below = value.as_integer_ratio()
         return int(above * scale // below).to_bytes(size, "little" if size == 8 else "big", signed=True)
 
-    return lambda values: b"".join(map(encode, values))
+    return lambda values: b"".join(mapped(encode, values))
 
 
 def _lists_of(element: _Column) -> _Values:

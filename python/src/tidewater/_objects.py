@@ -14,6 +14,7 @@ from tidewater._optional import if_imported
 
 from ._frames import holds, items_of, mapping_of
 from ._iterables import Allowance, Cells, named_values
+from ._unbroken import mapped
 
 _Test = Callable[[Any], bool]
 
@@ -81,7 +82,7 @@ class Packer:
         return pa.array(values, self._type), others
 
     def _pack_each(self, values: list[Any], others: list[int]) -> tuple[pa.Array, list[int]]:
-        others += _blank(values, [at for at, exact in enumerate(map(self._is_exact, values)) if not exact])
+        others += _blank(values, [at for at, exact in enumerate(mapped(self._is_exact, values)) if not exact])
         if self._is_uuid:
             return self._type.wrap_array(pa.array([value and value.bytes for value in values], pa.binary(16))), others
         if all(value is None for value in values):
@@ -206,10 +207,10 @@ def exactness_of(arrow: pa.DataType) -> _Test:
         return lambda value: type(value) is Decimal and value.same_quantum(step) and value.copy_abs() < bound
     if pa.types.is_list(arrow):
         element = _test_of_field(arrow.value_field)
-        return lambda value: type(value) is list and all(map(element, value))
+        return lambda value: type(value) is list and all(mapped(element, value))
     if pa.types.is_map(arrow) and (pa.types.is_string(arrow.key_type) or pa.types.is_integer(arrow.key_type)):
         key, item = exactness_of(arrow.key_type), _test_of_field(arrow.item_field)
-        return lambda value: type(value) is dict and all(map(key, value)) and all(map(item, value.values()))
+        return lambda value: type(value) is dict and all(mapped(key, value)) and all(mapped(item, value.values()))
     if pa.types.is_struct(arrow):
         fields = {field.name: _test_of_field(field) for field in arrow}
         return lambda value: (

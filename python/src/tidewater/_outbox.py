@@ -18,9 +18,12 @@ from ._batches import Batch
 from ._errors import ErrorCode, TidewaterError, errors_in
 from ._pipeline import Pipeline
 from ._timing import together
+from ._workers import RaisedInWorkers, in_worker, namesakes_of
 
 # What a batch holds besides its rows, so that the buffer also bounds a flood of tiny ones.
 _BATCH_OVERHEAD_BYTES = 2048
+
+_MOST_UNJUDGED = 16
 
 # A future that is done already runs a new callback on the caller's thread.
 _threads_in_callbacks: list[int] = []
@@ -72,6 +75,8 @@ class Outbox:
     # A place is here until its batch's callbacks have run, and an outbox until the job has heard of its failure.
     _owed: ClassVar[dict[object, "Outbox"]] = {}
     _told_by: ClassVar[WeakKeyDictionary[TidewaterError, ref["Outbox"]]] = WeakKeyDictionary()
+    # Those whose failure has been raised only in threads and tasks.
+    _in_workers: ClassVar[dict["Outbox", RaisedInWorkers]] = {}
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
@@ -87,7 +92,11 @@ class Outbox:
         self._waiters: deque[SimpleQueue[None] | asyncio.Queue[None]] = deque()
         self._failure: TidewaterError | None = None
         self._told = self._interrupted = self._abandoned = False
+        # Its failure is that of an append after the client had closed, which lost no batch.
+        self._only_refused = False
         self._copies: list[asyncio.Future[Any]] = []
+        self._namesakes = namesakes_of(self.name)
+        self._number = self._namesakes.opened = self._namesakes.opened + 1
         for earlier in Outbox.unsettled():
             if earlier._interrupted and earlier.name == self.name:
                 earlier.told()
@@ -100,6 +109,7 @@ class Outbox:
     @classmethod
     def disown_all(cls) -> None:
         cls._owed.clear()
+        cls._in_workers.clear()
         _threads_in_callbacks.clear()
 
     @property
@@ -168,6 +178,7 @@ class Outbox:
         try:
             self.loop.post(self._send)
         except TidewaterError as stopped:
+            self._only_refused |= self._failure is None
             self._failure = self._failure or stopped
             self._raise_failure()
 
@@ -232,6 +243,7 @@ class Outbox:
     def abandon(self) -> None:
         self._abandoned = True
         self._stop("the stream was abandoned before the batch was acknowledged")
+        Outbox._in_workers.pop(self, None)
         self.told()
 
     def interrupt(self) -> None:
@@ -248,12 +260,39 @@ class Outbox:
         """The failure is about to be raised as `error`. If that is in an exit handler, Python may only log it."""
         if get_ident() in _threads_in_callbacks:
             return error
+        self._note_if_in_worker(error)
         if self._told:
             Outbox._told_by.pop(error, None)
         elif get_ident() != main_thread().ident or main_thread().is_alive():
             self.told()
             Outbox._told_by[error] = ref(self)
         return error
+
+    def _note_if_in_worker(self, error: TidewaterError) -> None:
+        if not in_worker():
+            if main_thread().is_alive():
+                Outbox._in_workers.pop(self, None)
+            return
+        if not self._told and not self._only_refused:
+            Outbox._in_workers.setdefault(self, RaisedInWorkers(self._namesakes, self._number))
+        if (raised := Outbox._in_workers.get(self)) is not None:
+            raised.add(error)
+        # The newest may still be on their way out of their workers.
+        for outbox, earlier in list(Outbox._in_workers.copy().items())[:-_MOST_UNJUDGED]:
+            if earlier.is_heard():
+                Outbox._in_workers.pop(outbox, None)
+
+    @classmethod
+    def recall_from_workers(cls) -> None:
+        """The process is ending, so nobody will ask for the errors that have only ended a thread or a task."""
+        for outbox, raised in cls._in_workers.copy().items():
+            if not raised.is_heard():
+                outbox._told = False
+                cls._owed[outbox] = outbox
+
+    def note_resuming(self) -> None:
+        """A job that asks this writer where the stream stands knows what earlier ones have lost."""
+        self._namesakes.resumed = max(self._namesakes.resumed, self._number)
 
     @classmethod
     def only_logged(cls, error: TidewaterError) -> None:
@@ -298,10 +337,9 @@ class Outbox:
 
     def _raise_failure(self) -> None:
         if self._failure is not None:
-            code, message = self._failure.code, self._failure.message
             if self.loop.in_callback():
-                raise TidewaterError(code, message)
-            raise self.shown(TidewaterError(code, message))
+                raise self._failure._again()
+            raise self.shown(self._failure._again())
 
 
 class Queued:

@@ -3,7 +3,7 @@
 import re
 import uuid
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import chain, groupby, islice
 from operator import itemgetter
@@ -20,6 +20,7 @@ from ._lookahead import Lookahead
 from ._protocol import Message
 from ._session import Session
 from ._tables import Table
+from ._unbroken import unbroken
 
 # Each batch becomes data files of its own. Rows up to this size need no part: they go with their commit.
 BATCH_BYTES = 8 << 20
@@ -174,7 +175,8 @@ def _is_in_memory(rows: Any) -> bool:
     return bool(libraries & {"pyarrow", "pandas", "polars"}) and hasattr(rows, "__len__")
 
 
-def _tables_of(stream: Any) -> Iterator[pa.Table]:
+@unbroken
+def _tables_of(stream: Any) -> Generator[pa.Table]:
     reader = stream if isinstance(stream, pa.RecordBatchReader) else pa.RecordBatchReader.from_stream(stream)
     batches, size = [], 0
     for batch in reader:

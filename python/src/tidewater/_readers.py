@@ -5,6 +5,9 @@ import os
 import threading
 import time
 from collections.abc import Iterator
+from functools import partial
+from itertools import chain, repeat, takewhile
+from operator import is_not
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
@@ -33,14 +36,21 @@ def quoted(schema: pa.Schema) -> list[str]:
     return ['"' + name.replace('"', '""') + '"' for name in schema.names]
 
 
-class AllOrFailure(Iterator[pa.RecordBatch]):
+class AllOrFailure:
     """A generator that has raised, or was interrupted, would end cleanly when it is read on."""
 
     def __init__(self, batches: Iterator[pa.RecordBatch]) -> None:
         self._batches = batches
         self._failure: TidewaterError | None = None
 
-    def __next__(self) -> pa.RecordBatch:
+    def __iter__(self) -> Iterator[pa.RecordBatch]:
+        """Each step is a generator of its own, since a signal handler's StopIteration in a `__next__` is an end."""
+        return takewhile(partial(is_not, None), chain.from_iterable(map(AllOrFailure._step, repeat(self))))
+
+    def _step(self) -> Iterator[pa.RecordBatch | None]:
+        yield self._next()
+
+    def _next(self) -> pa.RecordBatch | None:
         if not isinstance(threading.current_thread(), threading._DummyThread):
             return self._take()
         try:
@@ -52,7 +62,7 @@ class AllOrFailure(Iterator[pa.RecordBatch]):
             _ahead.last_read = time.monotonic()
             _ahead.reading.discard(self)
 
-    def _take(self) -> pa.RecordBatch:
+    def _take(self) -> pa.RecordBatch | None:
         if self._failure is not None:
             raise TidewaterError(self._failure.code, self._failure.message)
         self._failure = TidewaterError(ErrorCode.UNAVAILABLE, "the scan was interrupted: run it again")
@@ -62,8 +72,6 @@ class AllOrFailure(Iterator[pa.RecordBatch]):
             self._failure = failure
             raise
         self._failure = None
-        if batch is None:
-            raise StopIteration
         return batch
 
 

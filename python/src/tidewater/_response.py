@@ -173,6 +173,9 @@ class Response:
         try:
             rows = pa.Table.from_batches(_parquet.decode(fetch.file, self._frames.columns, schema), schema)
         except (pa.ArrowException, OSError) as undecodable:
+            # Arrow raises only plain ones, so a TimeoutError is a signal handler's.
+            if isinstance(undecodable, OSError) and type(undecodable) is not OSError:
+                raise
             # The node reads the file for itself, and so can say whether it is damaged.
             raise FilesFailed("off") from undecodable
         if rows.num_rows != part.rows:

@@ -4,7 +4,7 @@ import asyncio
 import io
 import json
 import time
-from collections.abc import Callable, Coroutine, Generator, Iterator
+from collections.abc import Callable, Coroutine, Generator
 from contextlib import closing, suppress
 from functools import partial
 from random import Random
@@ -27,6 +27,7 @@ from ._session import Session
 from ._store import FileSource
 from ._tables import Tables
 from ._timing import RETRY
+from ._unbroken import unbroken
 from ._wire import as_json
 
 T = TypeVar("T")
@@ -147,6 +148,7 @@ class Reading:
         self._first_columns = self._columns
         self._table_id = self._download.table_id
 
+    @unbroken
     def __iter__(self) -> Generator[Item]:
         held = HeldRows(self.schema)
         try:
@@ -194,7 +196,7 @@ class Reading:
         later = batch.select(range(min(len(self.schema), batch.num_columns)))
         with suppress(pa.ArrowException, ValueError):
             first = later.cast(self.schema)
-            if not any(map(_was_rounded, later.columns, first.columns)):
+            if not any(_was_rounded(*pair) for pair in zip(later.columns, first.columns, strict=True)):
                 return first
         raise self._changed()
 
@@ -277,7 +279,7 @@ def _was_rounded(wide: pa.Array, narrow: pa.Array) -> bool:
     if pa.types.is_floating(wide.type):
         return bool(pc.any(pc.and_not(pc.not_equal(wide, narrow), pc.is_nan(wide))).as_py())
     if pa.types.is_struct(wide.type):
-        return any(map(_was_rounded, wide.flatten(), narrow.flatten()))
+        return any(_was_rounded(*pair) for pair in zip(wide.flatten(), narrow.flatten(), strict=False))
     return bool(wide.type.num_fields) and _was_rounded(wide.values, narrow.values)
 
 
@@ -290,7 +292,8 @@ def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchR
     _await_queued(session, table, request)
     reading = Reading(session, table, request)
 
-    def up_to_the_limit(left: int) -> Iterator[pa.RecordBatch]:
+    @unbroken
+    def up_to_the_limit(left: int) -> Generator[pa.RecordBatch]:
         """A node holds each part of its response to the limit, but not the two together."""
         batch: pa.RecordBatch
         for batch in reading:

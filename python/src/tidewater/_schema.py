@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message
+from ._unbroken import mapped
 
 _PRIMITIVES = {
     "boolean": pa.bool_(),
@@ -67,7 +68,7 @@ def with_doubles(schema: pa.Schema) -> pa.Schema:
     def widened(node: Any) -> Any:
         if isinstance(node, dict):
             return {key: part if key == "name" else widened(part) for key, part in node.items()}
-        return list(map(widened, node)) if isinstance(node, list) else "double" if node == "float" else node
+        return list(mapped(widened, node)) if isinstance(node, list) else "double" if node == "float" else node
 
     return to_arrow(widened(from_arrow(schema)))
 

@@ -5,6 +5,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Self
 
 from ._protocol import Message
+from ._unbroken import mapped
 
 
 @dataclass(frozen=True)
@@ -59,7 +60,7 @@ class Ranking:
 
     @classmethod
     def from_reply(cls, reply: Message) -> Self:
-        return cls(*([*map(Activity.from_reply, reply[order])] for order in ("busiest", "slowest", "stalest")))
+        return cls(*([*mapped(Activity.from_reply, reply[order])] for order in ("busiest", "slowest", "stalest")))
 
 
 @dataclass(frozen=True)

@@ -46,10 +46,12 @@ class Stream:
     @property
     def cursor(self) -> str | None:
         """The newest stored cursor. Just after opening, it says where to resume; it is None for a new stream."""
+        self._outbox.note_resuming()
         return self._outbox.cursor
 
     @property
     def next_offset(self) -> int:
+        self._outbox.note_resuming()
         return self._outbox.next_offset
 
     def append(self, rows: Rows = (), *, cursor: str | None = None) -> Future[int]:
