@@ -1,26 +1,25 @@
-# A failure that only ends a Python thread loses its rows with exit 0 (open)
+# A failure that only ended a Python thread lost its rows with exit 0 (K112)
 
-**Found by** trying a lead of an independent model-run test of the clients. It is still open: a fix was made and undone.
+**Found by** trying a lead of an independent model-run test of the clients.
 
-**How it shows.** A thread appends in a `with` block to a stream that is then fenced. Python prints the thread's error, and the job exits 0 with no row stored. None was acknowledged.
+**How it showed.** A thread appends in a `with` block to a stream that is then fenced. Python prints the thread's error, and the job exits 0 with no row stored. None was acknowledged.
+In a pool's future that nobody reads, the error is not even printed.
 
-**Cause.** A failure counts as heard once it is raised on any thread.
+**Cause.** A failure counted as heard once it was raised on any thread.
 
-**What was tried.** `threading.excepthook` was wrapped. If every error that told of a failure had ended a thread, the client's `close()` or the exit reported it, unless the stream was opened again.
-A second independent test then found three jobs that stored every row and exited 1.
+**A first fix was undone.** It wrapped `threading.excepthook`, and so saw no pool or task. A second independent test then found three jobs that stored every row and exited 1.
 
-| job | could it be told from a loss? |
+**Fix.** No hook is needed, since a traceback begins where its error was last caught. The client keeps the errors that it raised in threads and tasks, and judges them at the exit.
+The exit fails if each of them only ended its worker. The three jobs are told apart as follows.
+
+| job | how |
 | --- | --- |
-| a watchdog replaces a slow worker, which wakes later and is fenced | Only by excusing every stream that its own process fences. That also excuses two workers that share a name by mistake |
-| a daemon thread appends after its client has closed | Yes |
-| a worker hands its error to the main thread and raises it too | No: the client cannot see the main thread read a list |
+| a watchdog replaces a slow worker, which wakes later and is fenced | The job has asked a later writer for its cursor or offset, or opened one since the failure |
+| a daemon thread appends after its client has closed | That is a refusal, and no batch was lost |
+| a worker hands its error to the main thread and raises it too | The error records the threads that read its code, message or text |
 
-Those jobs follow the manual, and a scheduler that reruns one may store its rows twice. The old fault at least prints its error, so the hook was removed.
+**Tests.** `test_an_error_that_only_ends_a_worker_fails_the_job`, whose six losses exited 0 before. `test_but_a_job_may_outlive_a_thread_that_failed` is unchanged.
 
-**Tests.** The last three cases of `test_but_a_job_may_outlive_a_thread_that_failed` failed with the hook.
-`test_and_the_error_of_work_that_nobody_waits_for` is a strict expected failure for the thread, and for each of these.
+**Cost.** A job that only tests whether a worker's `exception()` is set, and neither reopens nor abandons the stream, now exits 1. The errors of up to 16 handled failures stay in memory with their frames.
 
-| case | why |
-| --- | --- |
-| the error lies in an asyncio task, or in the future of a thread pool, at which the job never looks | A pool's future has no hook, and asyncio's is the job's own handler for each loop. Not counting errors that are raised there would fail the jobs that do look |
-| a refusal, such as a bad row's, ends a thread | Failing the stream, as for a callback, would stop the other threads that share it. Those rows were never taken, and Python prints why |
+**Limits.** An error counts as heard if the job has its own `threading.excepthook`, or catches it and raises another.

@@ -9,4 +9,6 @@ A job that relied on it must cast the column.
 
 **Test.** `test_declared_text.py`, which failed first.
 
-**Open.** A later independent model-run test found that a Polars frame with an `Int128` column still has its text read as numbers. No fix was tried. `test_known_frames.py` has it as an expected failure.
+**Frames that travel row by row.** A later independent model-run test found that a Polars frame with an `Int128` column still had its text read as numbers.
+So had one with an `Object` column, and Arrow with a list view or a decimal of over 38 digits. Their text now goes to the node as Arrow first, if it is meant for a column with numbers.
+That costs a call for each such column. All six cases of `test_so_is_a_frame_that_travels_row_by_row` failed first. Text inside an `Object` column is an object, and is still read as a number.

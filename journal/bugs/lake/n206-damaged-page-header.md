@@ -11,7 +11,10 @@ The Python client does the same before it gives pages to pyarrow or DuckDB.
 
 **Tests.** `PageHeadersTest` gives each byte of a first data page's header every other value, and failed before in three of its five cases. `test_files.py` has Python's case.
 
-**Left.** In a chunk with a dictionary, a plain page could be taken for an indexed one, or the reverse. The footer counts those for Java, except in columns whose counts are left out for Spark's sake,
-and pyarrow does not show the counts. There only the decoder's own errors remain. Stock readers check no header.
+**Plain pages and pages of indexes.** One could still pass for the other where the footer does not count them: in floats and UUIDs, and in Python, since pyarrow hides the counts.
+A whole page of doubles was read as one entry of the dictionary. Adding counts would not have helped existing files, so both readers check what every release's writer has done.
+Pages of indexes come first, there is at least one, and each is a single run that fills it. Both test files have a case that failed first. Python decompresses one more page of a chunk that has several of indexes.
+
+**Left.** A last page of up to four indexes can be as long as its plain values would be, and both readings are then valid. `aFewIndexesAreNotReadAsPlainValues` is expected to fail. Stock readers check no header.
 
 **Cost.** Each header is parsed twice. That was not measured.

@@ -8,4 +8,5 @@ Found by an independent model-run test of the fixes to names, types and writers.
 
 **Test.** Two cases in `test_load_choices.py`, which failed first.
 
-**Limit.** Two numbered files that equal each other, but not the first of their series, are both loaded.
+**Later.** Two numbered files that equalled each other, but not the first of their series, were still both loaded. Now all of a series are compared by digest.
+`test_so_are_equal_ones_that_differ_from_the_first` has the case.

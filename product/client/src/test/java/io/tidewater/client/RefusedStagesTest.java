@@ -13,10 +13,12 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a stage throws goes only to that stage's future, at which the job may never look, whichever thread runs it. */
 @Timeout(120)
@@ -127,6 +129,17 @@ class RefusedStagesTest {
         settle(stage.thenRun(() -> {}));
 
         assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K112: what is thrown into the job's own future counts as heard",
+            withExceptions = AssertionError.class)
+    void aFailureThatLiesInTheJobsOwnFutureIsReported() {
+        fencedBatch();
+        new FutureTask<>(audit::flush).run();
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
     }
 
     private CompletableFuture<?> stageThatWaits(String wait) {

@@ -1,0 +1,9 @@
+# A CSV file with a header such as `country,2023` had no say in gained columns (N388)
+
+Found by an independent model-run test of the clients. Alone it was refused. Beside another file, its amounts were rounded into that file's `double`.
+
+**Cause.** The guess refused a header that looks like values. That error was left for the load to repeat, and the load does not make that check.
+
+**Fix.** A line that names one of the table's columns is a header. A file that names none is shown again once the other files' columns are known.
+
+**Test.** `test_a_column_that_is_named_by_a_year_has_a_say_in_its_type` in `test_load_choices.py`, which failed first.
