@@ -41,3 +41,13 @@ Independent model-run tests suspected these from the code, or saw them once. *Re
 | A column `at_day` is refused beside `day(at)` | Read. That is on purpose: Iceberg's partition field has the name |
 | Spark gives extra rows for ORs of `<` and `>` | Real in the last release, and on Iceberg's own tables. [Already fixed](../../bugs/readers/null-partition-is-unequal.md), and now tested |
 | PyIceberg's `in (-2.25, -0.0)` misses rows | [Two faults](../../bugs/loading/file-of-zeros.md). One was ours to avoid, and is fixed. The other is pyarrow's, and is open |
+| A handler's `TimeoutError` in a scan, a pickle's `files`, and tables that Python's `apply_default_retention` skips | Real. [Fixed](../../bugs/clients/n441-n443-small-python-faults.md) |
+| An Arrow table loses a range index that the table would gain | [N228](../../bugs/clients/n228-range-index-is-not-gained.md) and [N325](../../bugs/clients/n325-noted-index-after-a-change.md) |
+| A transaction sets frames aside after a `None` or `[]` | Run, and sound by now: only that item is set aside |
+| A post of `{"tags":{}}`, or of pandas' default JSON | Run, and sound by now. The first is refused. The second gives its rows, or a refusal that names the cause |
+| A JSON post ignores `charset=ISO-8859-1` | Run. Latin-1 text is refused as invalid UTF-8, and UTF-8 under that label is stored rightly |
+| A small frame of sparse times, or of lists of fixed-size bytes | Run, and sound by now |
+| A live scan's `to_duckdb()` fails on a column named `__filename` or `__fragment_index` | Run, and real. pyarrow reserves those names, and its error says so. No answer is wrong, and it was left |
+| A handler raises in `_send_held` just after a gain | Read. The count of changes rises first, so the transaction ends |
+| `_parquet._fit` ignores offsets | [Fixed](../../bugs/clients/unequal-chunks-shift-lists.md) |
+| Files as people save them | Run on 121 forms of a CSV and a JSON file. None was misread. Each gave its own values, or a refusal that named the cause |
