@@ -127,10 +127,11 @@ final class FileList {
             MessageDigest digest = Fingerprint.newDigest();
             try (InputStream stored = Files.newInputStream(file);
                     InputStream in = Gunzip.ifGzipped(stored)) {
-                byte[] block;
-                for (long left = bytes;
-                        left > 0 && (block = in.readNBytes(FIRST_BYTES)).length > 0;
-                        left -= block.length) {
+                for (long left = bytes; left > 0; left -= FIRST_BYTES) {
+                    byte[] block = in.readNBytes(FIRST_BYTES);
+                    if (block.length == 0) {
+                        break;
+                    }
                     digest.update(block);
                 }
                 groups.computeIfAbsent(Fingerprint.of(digest), _ -> new ArrayList<>())
