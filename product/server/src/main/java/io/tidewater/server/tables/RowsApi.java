@@ -56,9 +56,7 @@ public final class RowsApi {
                 .build()
                 .asMap();
         this.poster = new Poster(
-                client.drawId(),
-                recent,
-                () -> dateOfAPost(client.scheduler().wallMillis(), store));
+                client.drawId(), recent, () -> dateOfAPost(client.scheduler().wallMillis(), store));
     }
 
     /** Too early a date gets a post refused, and a late one only keeps its key longer. So the node's clock counts too, up to an hour ahead. */
