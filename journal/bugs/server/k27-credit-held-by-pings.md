@@ -1,4 +1,4 @@
-# K27: a client that pinged held its credit for good, and starved every table
+# K121, K27: a client that pinged held its credit for good, and starved every table
 
 **Found by** reasoning in [the second review](../../decisions/testing/second-review.md), and reproduced by an independent model-run test of limits and access.
 
@@ -14,6 +14,17 @@
 
 **Tests.** Three cases of `GreedyClientsTest`, one for each part. The script that showed it now ends right.
 
-**Left.** A token that may write to a table can still slow that table's other writers, by asking again and again.
-
 **Cost.** Calls can hold half as much again as `request-memory`, besides one that is larger than half of it.
+
+## K121: one token starved a table's other writers
+
+**Cause.** All of a table's writers had one account in the budget, and one queue of asks. A token that asked again and again kept both full.
+
+**Fix.** Each token has its own account with each table.
+
+**Test.** `GreedyClientsTest.aTokenThatHoldsATablesCreditLeavesRoomForItsOtherWriters` failed first.
+
+**Cost.** A stuck table that several tokens write to holds as much as that many stuck tables would.
+
+**Left.** Appends that another node passes on come under that node's token, and the owner's room for rows is still shared out by tablet. A writer can still make a table gain columns,
+and so be rewritten, where its rules allow that. Connections are bounded under [K124](k124-memory-that-nothing-bounds.md).

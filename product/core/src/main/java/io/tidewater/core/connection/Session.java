@@ -364,7 +364,7 @@ public final class Session {
     private void askPort(Unanswered entry, Call.Append stream) {
         if (!entry.dropped) {
             Budget budget = service.passesOn(stream) ? sessions.port.relayed() : sessions.port.clients();
-            entry.share = budget.shareOf(stream.table()).from(sender);
+            entry.share = budget.shareOf(this).from(sender).passTo(stream.table());
             entry.share.ask(entry.bytes, () -> sessions.post(() -> grant(entry)));
         }
     }
@@ -404,7 +404,10 @@ public final class Session {
             entry.allowedBytes = bytes;
             allowance.take(bytes);
         } else {
-            entry = admit(frame.id(), sessions.port.clients().shareOf(call.table()), bytes);
+            entry = admit(
+                    frame.id(),
+                    sessions.port.clients().shareOf(this).from(sender).passTo(call.table()),
+                    bytes);
         }
         begin(entry, call);
         boolean aside = bytes > FrameReader.SMALL_BYTES || isBehindAnother(call);

@@ -71,6 +71,8 @@ public final class Budget {
     /** What a request that is sent again is known by. Its size tells it from the small ones that pass it. */
     private record Retry(String name, long roughBytes) {}
 
+    private record Writers(Object table, @Nullable Spender token) {}
+
     /** There is one for each token. */
     private static final class Spender {
         long bytes;
@@ -318,9 +320,13 @@ public final class Budget {
             return now != null;
         }
 
-        /** Holds the same bytes for another owner, now that it is known whose they are. */
-        public void passTo(Object next) {
+        /**
+         * Holds the same bytes for a table, now that it is known whose they are. Each token has its own account with the
+         * table, so that it cannot keep the table's other writers waiting.
+         */
+        public Share passTo(Object table) {
             synchronized (Budget.this) {
+                var next = new Writers(table, sender);
                 if (!next.equals(owner)) {
                     long held = heldBytes;
                     giveBack();
@@ -331,6 +337,7 @@ public final class Budget {
                         addBytes(held);
                     }
                 }
+                return this;
             }
         }
 

@@ -1,7 +1,6 @@
 package io.tidewater.core.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.TableName;
@@ -20,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What one token's connections can keep from everybody else. */
 class GreedyClientsTest {
@@ -99,9 +96,6 @@ class GreedyClientsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A table's share of the memory is not divided among tokens",
-            withExceptions = MultipleFailuresError.class)
     void aTokenThatHoldsATablesCreditLeavesRoomForItsOtherWriters() {
         for (int bytes = 16 * MIB; bytes > 0; bytes /= 2) {
             new Client("one").ask("clicks", 1, bytes);
@@ -115,7 +109,7 @@ class GreedyClientsTest {
         var beside = new Client("two");
         beside.ask("clicks", 1, 5 * MIB);
 
-        assertSoftly(fault -> fault.assertThat(beside.granted).containsExactly(1));
+        assertThat(beside.granted).containsExactly(1);
     }
 
     private final class Client implements Pipe, Service {
