@@ -1,4 +1,4 @@
-# N51: a batch that left out a very wide list was never acknowledged
+# K125, N51: a batch that left out a very wide list was never acknowledged
 
 **Found by** an independent model-run test of the limits.
 
@@ -25,3 +25,13 @@ A test compared those times, and its limit was raised from 20 to 60 after it fai
 gathers many batches, so the halves that a refused writer sends would cost the same, and batches that work today would be refused. Scans and compaction also still read every level.
 
 **Cost.** None was measured.
+
+## K125: rows that are by turns null and empty
+
+**Cause of the gigabytes.** A segment with few values stayed loose, and loose levels are not compressed. So each leaf kept its bits for every row.
+
+**Fix.** A list's segment with few values and at least 4,096 levels outside runs becomes a finished page, which is compressed. Packs already hold such pages.
+
+**Test.** `WideListsTest.aWideListThatIsByTurnsNullAndEmptyIsPackedInLittleRoom` failed first.
+
+**Left.** The time is still a step for each row and leaf. A random mix does not compress, and `KnownWideListsTest` now shows that. Such a segment's few values do not join the file's dictionary.

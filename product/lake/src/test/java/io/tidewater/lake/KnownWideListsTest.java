@@ -8,6 +8,7 @@ import io.tidewater.core.port.Block;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,12 +18,15 @@ import org.opentest4j.MultipleFailuresError;
 /** Open bugs of lists whose elements have very many fields. */
 class KnownWideListsTest {
     @Test
-    @ExpectedToFail(value = "N51: only runs of like rows are cheap", withExceptions = MultipleFailuresError.class)
-    void aWideListThatIsByTurnsNullAndEmptyIsPackedInLittleRoom() {
+    @ExpectedToFail(
+            value = "K125: a random mix takes a bit for each row in every leaf",
+            withExceptions = MultipleFailuresError.class)
+    void aWideListThatIsNullOrEmptyAtRandomIsPackedInLittleRoom() {
         var table = WideListsTest.tableOf(1_000);
         var rows = RowBatch.builder(table.schema());
+        var random = new Random(1);
         for (int id = 0; id < 20_000; id++) {
-            rows.addRow(id, id % 2 == 0 ? List.of() : null);
+            rows.addRow(id, random.nextBoolean() ? List.of() : null);
         }
 
         assertSoftly(fault ->

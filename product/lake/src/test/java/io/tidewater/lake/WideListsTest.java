@@ -47,6 +47,24 @@ class WideListsTest {
         assertThat(table.packed(rows.build())).allMatch(block -> block.form() == Block.Form.COLUMNS);
     }
 
+    @Test
+    void aWideListThatIsByTurnsNullAndEmptyIsPackedInLittleRoom() {
+        var table = tableOf(1_000);
+        var builder = RowBatch.builder(table.schema());
+        for (int id = 0; id < 20_000; id++) {
+            builder.addRow(id, id % 2 == 0 ? List.of() : null);
+        }
+        RowBatch rows = builder.build();
+
+        var blocks = table.packed(rows);
+
+        assertThat(blocks).allMatch(block -> block.form() == Block.Form.COLUMNS);
+        table.appendBlocks(blocks);
+        assertThat(table.rows())
+                .isEqualTo(Rows.asText(List.of(rows)))
+                .isEqualTo(table.stock().rows());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 40, 700})
     void runsOfLikeRowsComeBackAsTheyWereWritten(int longestRun) {

@@ -56,7 +56,10 @@ final class ColumnSaver {
 
     private void closeSegment() {
         boolean small = page.values.size() < LEAST_PAGE_BYTES;
-        boolean fits = page.slots <= LooseValues.MOST_SLOTS && page.values.size() <= LooseValues.MOST_BYTES;
+        // Every leaf of a list repeats its levels, and only a finished page compresses them.
+        boolean mostlyLevels = small && leaf.maxRepetition() > 0 && page.definitions.entries() >= LEAST_PAGE_BYTES;
+        boolean fits =
+                !mostlyLevels && page.slots <= LooseValues.MOST_SLOTS && page.values.size() <= LooseValues.MOST_BYTES;
         // A few numbers take little room as they are, and the pass would hash them again.
         boolean indexed =
                 fits && repeats && !copies && !leaf.isBoolean() && !(small && leaf.width() != Leaf.VARIABLE) && index();
