@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -342,22 +343,39 @@ class RemovalTest {
                 .hasMessageContaining("given up");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Followers are told of replacements by their filters, which the properties keep",
-            withExceptions = MultipleFailuresError.class)
-    void aReplacementsFilterDoesNotOutliveItsHistory() {
+    @ParameterizedTest
+    @CsvSource({"amount = 987654321, 4", "amount = 987654321, 0", "amount = 3, 4", "amount = 3, 0"})
+    void aReplacementsFilterDoesNotOutliveItsHistory(String where, int rows) {
         table.append(rows(10));
-        String where = "amount = 987654321";
-        replace(where, Removal.of(Filter.parse(where, table.schema())), 4);
+        replace(where, Removal.of(Filter.parse(where, table.schema())), rows);
 
         for (int round = 0; round < 3; round++) {
             table.advance(Duration.ofDays(10));
             commitEachMinute(1);
         }
 
-        assertSoftly(fault -> fault.assertThat(new String(table.store.objects.get(table.base.metadataKey()), UTF_8))
-                .doesNotContain(where));
+        assertThat(new String(table.store.objects.get(table.base.metadataKey()), UTF_8))
+                .doesNotContain(where);
+        assertThatThrownBy(
+                        () -> Replacements.in(table.stock().table.properties()).requireNoneAfter(1, table.definition))
+                .hasMessageContaining("no longer kept");
+    }
+
+    @Test
+    void aFilterOfDatesAndTimesOutlivesAPurge() {
+        String day = "day2 = '2027-01-09' or at between '2027-01-09' and '2027-01-09 06:00'";
+        var replacements = Replacements.in(Map.of())
+                .with(1, day, 0)
+                .with(2, day + " and name = 'Ada'", 0)
+                .with(3, "id=7", 0)
+                .with(4, "name = '2027-01-09 Ada'", 0)
+                .with(5, "id = 8", 0);
+
+        assertThat(replacements.purgedThrough(4).newest())
+                .containsExactly(
+                        new Replacements.Entry(1, day, 0),
+                        new Replacements.Entry(4, "...", 0),
+                        new Replacements.Entry(5, "id = 8", 0));
     }
 
     @Test

@@ -185,6 +185,10 @@ public final class Committer {
                             commit.changeProperties(old -> Replacements.in(old)
                                     .with(sequence, replaces.where(), replaces.schemaId())
                                     .listedIn(old));
+                            if (Replacements.mayNameSomebody(replaces.where())) {
+                                // The filter goes with a purge, even if it found no row.
+                                commit.changeProperties(old -> history.purgingBefore(sequence - 1, old, nowMillis));
+                            }
                             if (commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE) {
                                 return commit.finish(true);
                             }

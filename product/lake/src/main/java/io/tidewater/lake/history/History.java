@@ -149,9 +149,21 @@ public final class History {
                             }
                             long first = line.isEmpty() ? 0 : line.get(moved).sequenceNumber();
                             return new Change(
-                                    first, pending.listedIn(SegmentRef.listedIn(table, segments)), uploads, obsolete);
+                                    first,
+                                    withoutFilters(oldestKept, pending.listedIn(SegmentRef.listedIn(table, segments))),
+                                    uploads,
+                                    obsolete);
                         },
                         executor);
+    }
+
+    /** A replacement's own snapshot is the one after that in which its rows went. */
+    private static Map<String, String> withoutFilters(long purgedAt, Map<String, String> properties) {
+        if (purgedAt == 0) {
+            return properties;
+        }
+        Replacements left = Replacements.in(properties).purgedThrough(purgedAt + 1);
+        return left.newest().isEmpty() ? properties : left.listedIn(properties);
     }
 
     /** Rounds go on while nobody appends, so a segment may be made before the append that its age runs from. */

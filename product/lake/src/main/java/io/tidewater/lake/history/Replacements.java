@@ -8,9 +8,11 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.iceberg.Metadata;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The filters by which commits have replaced a table's rows. Positions never expire, so neither does this. It is part of every
@@ -29,6 +31,9 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
     private static final String CUT = "...";
 
     private static final int MOST_ENTRIES = 32;
+
+    private static final Pattern TIME = Pattern.compile("'\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:[-+:.\\dZ]*)?'");
+    private static final Pattern LITERAL = Pattern.compile("'|\\b\\d");
 
     /** One replacement, and the stamp of the rows that it added. The filter has the names of that schema. */
     public record Entry(long sequence, String where, int schemaId) {}
@@ -52,6 +57,31 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
             forgotten = entries.removeFirst().sequence;
         }
         return new Replacements(List.copyOf(entries), forgotten);
+    }
+
+    /**
+     * Forgets the filters up to this sequence number that may name somebody. One entry stands for them all, so that followers
+     * are still stopped.
+     */
+    public Replacements purgedThrough(long sequence) {
+        List<Entry> purged = newest.stream()
+                .filter(entry -> entry.sequence <= sequence && mayNameSomebody(entry.where))
+                .toList();
+        if (purged.isEmpty()) {
+            return this;
+        }
+        Entry last = purged.getLast();
+        var entries = new ArrayList<>(newest);
+        entries.removeAll(purged);
+        entries.add(new Entry(last.sequence, CUT, last.schemaId));
+        entries.sort(Comparator.comparingLong(Entry::sequence));
+        return new Replacements(List.copyOf(entries), Math.max(forgottenThrough, last.sequence));
+    }
+
+    /** A filter that only picks days is kept, since a follower of a nightly job may come for it much later. */
+    public static boolean mayNameSomebody(String where) {
+        return where.endsWith(CUT)
+                || LITERAL.matcher(TIME.matcher(where).replaceAll(" ")).find();
     }
 
     /** The properties, with these replacements in place of their own. */

@@ -1,13 +1,17 @@
 package io.tidewater.server.access;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
-    /** A longer call is cut in its middle. */
+    /** A longer field is cut in its middle. */
     private static final int KEPT_AT_EACH_END = 1_000;
 
     private static final Pattern LINE_BREAKING = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]");
+
+    private static final Pattern NAME_OR_VALUE =
+            Pattern.compile("(\"[^\"]*\"|[\\p{L}_][\\p{L}\\d_]*)|'[^']*'?|\\d[\\w.]*");
 
     private AuditLog() {}
 
@@ -48,10 +55,17 @@ public final class AuditLog {
         if (!isLogged(call)) {
             return send.get();
         }
-        String asked = oneLine(Wire.JSON.valueToTree(call).toString());
+        ObjectNode fields = Wire.JSON.valueToTree(call);
+        List<String> filters =
+                Stream.of("where", "replace").filter(fields::hasNonNull).toList();
+        filters.forEach(name -> fields.put(name, shapeOf(fields.get(name).asText())));
+        // Each is cut by itself, so that a long field cannot hide another.
+        String asked = fields.properties().stream()
+                .map(field -> oneLine("\"" + field.getKey() + "\":" + field.getValue()))
+                .collect(Collectors.joining(",", "{", "}"));
         LOG.info("{} asks for {}", grant.bearer(), asked);
-        BiConsumer<@Nullable Reply, @Nullable Throwable> ended =
-                (reply, thrown) -> LOG.info("{} asked for {}: {}", grant.bearer(), asked, outcome(reply, thrown));
+        BiConsumer<@Nullable Reply, @Nullable Throwable> ended = (reply, thrown) ->
+                LOG.info("{} asked for {}: {}", grant.bearer(), asked, outcome(reply, thrown, filters.isEmpty()));
         try {
             F reply = send.get();
             var _ = reply.whenComplete(ended);
@@ -77,12 +91,21 @@ public final class AuditLog {
         };
     }
 
-    private static String outcome(@Nullable Reply reply, @Nullable Throwable thrown) {
+    /** A filter's values may name the customer whom it erases. */
+    private static String shapeOf(String filter) {
+        return NAME_OR_VALUE
+                .matcher(filter)
+                .replaceAll(found -> found.group(1) == null ? "?" : "$1")
+                .replaceAll("\\p{javaWhitespace}+", " ");
+    }
+
+    /** @param explained false where the message may quote a filter */
+    private static String outcome(@Nullable Reply reply, @Nullable Throwable thrown, boolean explained) {
         if (thrown instanceof CancellationException) {
             return "the caller left before the outcome was known";
         }
         return (thrown == null ? reply : Reply.Failure.of(thrown)) instanceof Reply.Failure failure
-                ? failure.code().wireName() + ", " + oneLine(failure.message())
+                ? failure.code().wireName() + (explained ? ", " + oneLine(failure.message()) : "")
                 : "done";
     }
 
