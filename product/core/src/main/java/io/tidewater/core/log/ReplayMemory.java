@@ -1,5 +1,7 @@
 package io.tidewater.core.log;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.ShardId;
@@ -41,10 +43,18 @@ public final class ReplayMemory implements Replay.Pacer {
         servedBytes = bytes;
     }
 
+    /** Fails as {@link ErrorCode#UNAVAILABLE} before the rows would end the node, which leaves the shard to a larger one. */
     @Override
     public synchronized void holds(ShardId shard, long bytes) {
         Long before = oldestFirst.replace(shard, bytes);
         memory.add(before == null ? 0 : bytes - before);
+        if (bytes > memory.ceilingBytes()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "the log of shard " + shard + " holds over " + (memory.ceilingBytes() >> 20)
+                            + " MiB of rows, for which this node has no room: give it the heap of the shard's last owner,"
+                            + " with -Xmx in TIDEWATER_JAVA_OPTS");
+        }
     }
 
     @Override

@@ -11,9 +11,11 @@ public final class MemoryPool {
     private final AtomicLong held = new AtomicLong();
     private final long sureBytes;
     private final long mostBytes;
+    private final long heapBytes;
 
     /** @param spare what all pools may yet take beyond their sure parts */
-    MemoryPool(AtomicLong spare, long sureBytes, long mostBytes) {
+    MemoryPool(AtomicLong spare, long sureBytes, long mostBytes, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.spare = spare;
         this.sureBytes = sureBytes;
         this.mostBytes = mostBytes;
@@ -21,12 +23,17 @@ public final class MemoryPool {
 
     /** A pool that shares with no other. */
     public static MemoryPool of(long bytes) {
-        return new MemoryPool(new AtomicLong(), bytes, bytes);
+        return new MemoryPool(new AtomicLong(), bytes, bytes, Long.MAX_VALUE);
     }
 
     /** Its limit while the node has memory to spare. */
     public long mostBytes() {
         return mostBytes;
+    }
+
+    /** The most that it should hold for one piece of work that cannot wait: halfway from its limit to the whole heap. */
+    public long ceilingBytes() {
+        return mostBytes / 2 + heapBytes / 2;
     }
 
     /** Its limit just now. */

@@ -39,7 +39,10 @@ public final class NodeMemory {
         double scale = Math.min(1, (total - (double) cached) / sure);
         var spare = new AtomicLong((long) (total - scale * sure));
         for (MemoryUse use : MemoryUse.values()) {
-            pools.put(use, new MemoryPool(spare, (long) (scale * (double) use.sureBytes(sizes)), use.mostBytes(sizes)));
+            pools.put(
+                    use,
+                    new MemoryPool(
+                            spare, (long) (scale * (double) use.sureBytes(sizes)), use.mostBytes(sizes), sizes.heap()));
         }
         pool(MemoryUse.CACHES).holds(cached);
     }

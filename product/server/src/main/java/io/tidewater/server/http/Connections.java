@@ -41,6 +41,9 @@ public final class Connections {
     /** For the store's sockets, cached packs, links to peers, and connections that have yet to displace one. */
     private static final int RESERVED_DESCRIPTORS = 4000;
 
+    /** A connection can hold 64 KiB of a frame or a URL outside every budget. Together they may take a quarter of the heap. */
+    private static final int HEAP_BYTES_EACH = 256 << 10;
+
     private static final int MOST_OVER_LIMIT = 64;
 
     /** A newcomer costs a bounded search, however many connections are busy. */
@@ -82,12 +85,13 @@ public final class Connections {
         this.limit = limit;
     }
 
-    /** What the process's descriptor limit leaves for connections. */
+    /** What the process's descriptor limit and heap leave for connections. */
     public static int affordable() {
         long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Integer.MAX_VALUE;
-        return Math.clamp(descriptors - Math.min(RESERVED_DESCRIPTORS, descriptors / 2), 1, Integer.MAX_VALUE);
+        long left = descriptors - Math.min(RESERVED_DESCRIPTORS, descriptors / 2);
+        return Math.clamp(Math.min(left, Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH), 1, Integer.MAX_VALUE);
     }
 
     public int limit() {

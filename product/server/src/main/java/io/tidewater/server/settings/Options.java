@@ -85,7 +85,7 @@ public final class Options {
             "connections",
             Kind.COUNT,
             "",
-            "Open connections, past which the longest idle is closed. Unset, the descriptor limit less 4,000.");
+            "Open connections, past which the longest idle is closed. Unset, the descriptor limit less 4,000, but at most 4,096 for each GiB of heap.");
     public static final Setting<Integer> SCANS = add(
             "scans",
             Kind.COUNT,
