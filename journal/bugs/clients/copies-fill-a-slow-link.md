@@ -1,4 +1,4 @@
-# Behind a slow proxy, copies of one log write kept each other from finishing
+# K185: behind a slow proxy, copies of one log write kept each other from finishing
 
 **Found by** an independent model-run test of the cluster, with a proxy that buffers and carries 150 KB a second.
 
@@ -15,3 +15,6 @@ That is still nine times what the link needs, or more: the first copies are sent
 
 **Cost.** After such a timeout, large requests go unhedged until one is answered quickly. Dead connections look the same as a slow link: a model-run test of this fix left six uploads
 of 4 MB unanswered in a row, and the append took 153 s where it had taken 27 s. We kept the fix, since that ends, and the first case had not.
+
+**Still open.** The six lost uploads now end within 40 s (`SharedLinkTest`). The slow proxy is that test's expected failure. Until the first timeout, a proxy that has taken the whole body looks exactly like a lost request.
+Waiting longer, or not hedging, would slow recovery from every lost log write, which is far commoner. The append does end, so nothing was changed.

@@ -1,4 +1,4 @@
-# K24: a scan with over 64 MiB of unmerged rows could not carry on
+# K149, K24: a scan with over 64 MiB of unmerged rows could not carry on
 
 **Found by** a reading of the manual against the code.
 

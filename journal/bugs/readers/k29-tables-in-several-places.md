@@ -1,4 +1,4 @@
-# K29: readers missed files in other buckets and at other endpoints
+# K151, K29: readers missed files in other buckets and at other endpoints
 
 **Found by** reading the design of [table folders](../../decisions/table/table-folders.md), and by ClickHouse after `bucket add`.
 

@@ -1,4 +1,4 @@
-# K30: PyIceberg and Polars failed on legal tables
+# K150, K30: PyIceberg and Polars failed on legal tables
 
 These were known from the project's own tests of the readers.
 

@@ -1,4 +1,4 @@
-# Posts that raced for one key each added their columns
+# K148: posts that raced for one key each added their columns
 
 **How it showed.** Two posts with one `Idempotency-Key` and different new columns both found the key unused, and both had the table gain their columns. One was then refused, and its column stayed.
 It was [known from reading the code](repeats-of-a-post-across-a-change.md), and `PostsTest` shows it.
@@ -16,3 +16,6 @@ A turn belongs to the columns and not to the post, so a true repeat does not wai
 That second `find_key` costs a post that brings columns one more write to the log. Other posts cost what they did.
 
 **Left.** A refused post still adds its columns if its rival brings none, if the shard changes owner between the two, or if it stalls for over 20 s. The first has a test that is expected to fail.
+
+**Weighed again.** An append that looked at the turns would have to tell the turn's holder from its rival. It carries no hash of columns, and its schema's id is not enough: when another key has just brought
+the same columns, the holder would wait 20 s for its own turn. That is common, and the race is a sender's mistake.

@@ -1,4 +1,4 @@
-# K12: a stale open fenced a live writer
+# K147, K12: a stale open fenced a live writer
 
 **Found by** simulator seed 5019490, and the history check on real nodes. In the first, a dead client's open arrived
 late for the first time. In the second, a copy came after the tablet had forgotten its writer.

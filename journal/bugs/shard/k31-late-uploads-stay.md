@@ -1,4 +1,4 @@
-# K31: an upload that lands very late is never deleted (open)
+# K145, K31: an upload that lands very late is never deleted (open)
 
 **Found by** a review. `KnownStoreTroubleTest` shows it.
 
@@ -23,3 +23,6 @@ Now the epoch that ended last notes the folders of each tablet that is removed, 
 | Keep the last few epochs, and look again whenever their age has doubled | Safe, and would pass the test. But only a node that was frozen for a day in mid-upload needs it, and every takeover would cost several more listings of every table. Not built |
 
 It does not cover an owner that drops the table itself and is then frozen for an hour in mid-upload, nor more than 4,096 drops in a shard after one takeover.
+
+**The owner that drops the table (K145).** Noting the folders in the present epoch too would not do. The late object's number is by then committed or swept, so the ledger cannot call it an orphan, and an epoch's folders are listed
+only after it ends. What is left is the standing order to empty a folder, rejected above because it could delete rows after a repair.

@@ -1,4 +1,4 @@
-# One sparse table that could not upload held up every checkpoint by 30 s
+# K139: one sparse table that could not upload held up every checkpoint by 30 s
 
 **Found by** an independent model-run test of [the fix that counts decoded rows](sparse-passes-fill-the-heap.md), which had caused it.
 

@@ -1,4 +1,4 @@
-# One run with a long `retention` stopped the deletion of all later files
+# K146: one run with a long `retention` stopped the deletion of all later files
 
 **Found by** a review of [N34's fix](n34-shorter-retention-deletes-receipts.md), as a lead.
 
@@ -13,3 +13,7 @@ Freeing every file from after the last long promise was rejected. With two lower
 **Tests.** `ReceiptLifeTest` has the lowered setting and the clock that goes back.
 
 **What remains.** A file that outlives the owner who uploaded it, and a dropped table, still wait for the longest promise. `ReceiptLifeTest` has the file, as an expected failure.
+
+To free them, each file would need the longest promise that was made while it lived. A guess that is too short deletes files under a valid receipt.
+
+**An idle table's raw files** also stay, beside their compressed copies (`CopyingPassTest`). The last append's snapshot names them. A purge would free them in one line, but a Spark stream that has caught up stands at that snapshot, and would fail.

@@ -1,4 +1,4 @@
-# Why an owner cannot leave a bucket that is wholly down
+# K136: why an owner cannot leave a bucket that is wholly down
 
 ## The problem
 
