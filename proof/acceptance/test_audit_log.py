@@ -1,5 +1,7 @@
 """What the nodes' logs say of removals."""
 
+from uuid import uuid4
+
 from frail import FrailCluster
 
 
@@ -11,7 +13,9 @@ def test_a_filter_is_logged_without_its_values_however_it_is_padded(frail: Frail
     frail.run(
         "delete", "shop.people", "--where", f"{blanks}name = 'O''Lovelace' or id2 in (987654321){blanks}", "--yes"
     )
-    refusal = frail.call({"op": "begin_delete", "table": "shop.people", "id": "a", "where": "id2 = 'Lovelace'"})
+    refusal = frail.call(
+        {"op": "begin_delete", "table": "shop.people", "id": str(uuid4()), "where": "id2 = 'Lovelace'"}
+    )
 
     assert "Lovelace" in refusal["message"]
     logged = "".join(log.read_text() for log in frail.directory.glob("node*.log"))
