@@ -97,7 +97,8 @@ def test_drawn_changes_outlive_killed_nodes_and_a_restore(frail: FrailCluster) -
         assert deleted["rows"] == 1
         # Here the packs go last, after a merge-age of 100,000 hours.
         assert round((datetime.fromisoformat(deleted["gone_by"]) - datetime.now(UTC)) / timedelta(hours=1)) == 100_000
-        assert all(op in frail.log() for op in ('"op":"begin_delete"', f'"replace":"{last}"'))
+        assert all(op in frail.log() for op in ('"op":"begin_delete"', '"replace":"id >= ?"'))
+        assert last not in frail.log()
         left = sorted(shop.days)[:-2]
         frail.run("backup", "--to", VAULT)
     stop_nodes(frail)
