@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -16,6 +17,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +38,16 @@ final class WarmUp implements AutoCloseable {
 
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(2);
 
+    /** A node that is working off a backlog has short lulls too. */
+    private static final int CALM_LOOKS = 5;
+
     private final Thread thread;
 
     /** Plays once, in the background, when the cluster first has many tablets. */
     WarmUp(ServerSettings settings, Path directory, Node node) {
         thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
-                do {
-                    Thread.sleep(LOOK_AGAIN);
-                } while (tabletsBehind(node) < LEAST_TABLETS);
+                awaitTurn(() -> tabletsBehind(node), () -> isBehind(node), LOOK_AGAIN);
                 LOG.info("Warming up, on a scratch node that has a store in memory");
                 play(settings.find(Options.TOKENS_FILE), directory.resolve("warm-up"), BURSTS);
                 Seats.deal("worker-");
@@ -58,13 +63,37 @@ final class WarmUp implements AutoCloseable {
         });
     }
 
+    /** A node that starts with tablets has clients waiting, and the play would take much of its time from them. */
+    static void awaitTurn(LongSupplier tablets, BooleanSupplier behind, Duration betweenLooks)
+            throws InterruptedException {
+        if (tablets.getAsLong() > 0) {
+            for (int calm = 0; calm < CALM_LOOKS; calm = behind.getAsBoolean() ? 0 : calm + 1) {
+                Thread.sleep(betweenLooks);
+            }
+        }
+        do {
+            Thread.sleep(betweenLooks);
+        } while (tablets.getAsLong() < LEAST_TABLETS);
+    }
+
+    private static boolean isBehind(Node node) {
+        return nodesSeenBy(node)
+                .filter(each -> each.run().equals(node.run()))
+                .anyMatch(self ->
+                        self.lagging() || Stream.ofNullable(self.report()).anyMatch(NodeReport::flooded));
+    }
+
     private static long tabletsBehind(Node node) {
+        return nodesSeenBy(node)
+                .flatMap(each -> each.shards().stream())
+                .mapToLong(NodeStatus.ShardStatus::tablets)
+                .sum();
+    }
+
+    private static Stream<NodeStatus> nodesSeenBy(Node node) {
         return node.handle(new Call.GetStatus()).join() instanceof Reply.Status status
                 ? status.nodes().stream()
-                        .flatMap(each -> each.shards().stream())
-                        .mapToLong(NodeStatus.ShardStatus::tablets)
-                        .sum()
-                : 0;
+                : Stream.empty();
     }
 
     /** The scratch node listens on loopback, and admits only those whom the real one does. */

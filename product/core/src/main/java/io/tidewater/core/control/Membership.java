@@ -78,10 +78,11 @@ public final class Membership {
     /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
     private long cutNanos;
 
+    private long inTouchNanos;
     private long inTouchMillis;
     private String lastPingFailure = "they do not answer";
     private volatile boolean metPeers;
-    /** For long, half of its neighbours have neither answered a ping, however late, nor sent one. */
+    /** For long, some neighbour has neither answered a ping, however late, nor sent one. */
     private boolean unheard;
 
     private boolean joined;
@@ -101,6 +102,7 @@ public final class Membership {
         this.handshake = new PeerHandshake(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
         this.duplicates = new DuplicateAddressCheck(loop, timing, heartbeats);
+        this.inTouchNanos = loop.nanoTime();
         this.inTouchMillis = loop.wallMillis();
     }
 
@@ -279,14 +281,13 @@ public final class Membership {
      */
     private void judgeCut() {
         metPeers = metPeers || isMost(Peer::wasMet, this::mayYetOnlyAnswer);
-        List<Peer> near = peers.values().stream().filter(peer -> peer.watched).toList();
-        long silent = near.stream()
-                .filter(peer ->
-                        peer.silenceAt(lastTickNanos) > timing.longSilence().toNanos())
-                .count();
-        unheard = silent > 0 && 2 * silent >= near.size();
-        if (isMost(this::isInTouch, this::onlyAnswers)) {
+        unheard = peers.values().stream()
+                .anyMatch(peer -> peer.watched
+                        && peer.silenceAt(lastTickNanos) > timing.longSilence().toNanos());
+        boolean noneCouldServe = peers.values().stream().allMatch(peer -> peer.dead || !peer.hasStore());
+        if (noneCouldServe || isMost(this::isInTouch, this::onlyAnswers)) {
             cutNanos = 0;
+            inTouchNanos = lastTickNanos;
             inTouchMillis = loop.wallMillis();
         } else if (!ownStatus.get().lagging()
                 && !isMost(
@@ -553,8 +554,9 @@ public final class Membership {
                         - timing.tick().toNanos();
     }
 
+    /** Late answers never come all at one moment, so each counts until most have come. */
     private boolean isInTouch(Peer peer) {
-        return !isSuspect(peer) && !onlyAnswers(peer);
+        return (!isSuspect(peer) || (peer.everReached && peer.reachedNanos - inTouchNanos > 0)) && !onlyAnswers(peer);
     }
 
     /** Whether this node reaches the peer, and the peer has long not reached this node. It may not be watching it. */

@@ -90,14 +90,14 @@ final class Outliers {
     /**
      * The nodes that should have no shards. They are about a third at most, so the rest carry one and a half shares.
      *
-     * @param catchingUp have been late ever since most were. They look like outliers, but their backlogs would sink others
+     * @param spared may look like outliers, but their work would sink others: see {@link Arrears}
      */
-    List<ClusterMap.Member> aside(Set<String> catchingUp) {
+    List<ClusterMap.Member> aside(Set<String> spared) {
         boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
         List<NodeStatus> found = able.stream()
-                .filter(node -> !mostAreSlow && !catchingUp.contains(node.address()))
+                .filter(node -> !mostAreSlow && !spared.contains(node.address()))
                 .filter(node -> !map.setsAside(node) && isOutlier(node))
                 .toList();
         Stream<ClusterMap.Member> judged = Stream.concat(
@@ -127,7 +127,7 @@ final class Outliers {
         long withoutRoom = able.stream()
                 .filter(node -> !map.setsAside(node) && !outliers.contains(node) && !hasRoom(node))
                 .count();
-        if (withoutRoom <= STRAGGLERS * able.size()) {
+        if (!areTooMany(withoutRoom)) {
             return outliers.stream();
         }
         int onSuspicion = able.stream().anyMatch(map::setsAside) ? 0 : 1;
@@ -136,8 +136,15 @@ final class Outliers {
                 .distinct();
     }
 
-    private boolean hasRoom(NodeStatus node) {
-        return !isFull(node) && answersOf(node).high() <= timing.prompt().toMillis();
+    /** Whether so many nodes without room leave the cluster without. */
+    boolean areTooMany(long withoutRoom) {
+        return withoutRoom > STRAGGLERS * able.size();
+    }
+
+    boolean hasRoom(NodeStatus node) {
+        return !node.lagging()
+                && !isFull(node)
+                && answersOf(node).high() <= timing.prompt().toMillis();
     }
 
     private boolean hardlyServes(NodeStatus node) {
@@ -178,13 +185,6 @@ final class Outliers {
         return standsOut(answersOf(node).high(), harmlessAnswer(), usualAnswer.high());
     }
 
-    /** Whether its waits are harmless, however short those of the others. */
-    boolean keepsUp(NodeStatus node) {
-        return !node.lagging()
-                && !standsOut(answersOf(node).low(), harmlessAnswer(), 0)
-                && !inMostLogs(node, wait -> standsOut(wait.lowMillis(), timing.harmlessWrite(), 0));
-    }
-
     /** Of two nodes, the other would carry double, on its own word. */
     private Duration harmlessAnswer() {
         return able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
@@ -195,7 +195,7 @@ final class Outliers {
     }
 
     /** A node that is slow because it has more work than the rest is left to the levelling. Its shards would sink any other. */
-    private boolean isOutlier(NodeStatus node) {
+    boolean isOutlier(NodeStatus node) {
         boolean busier =
                 useOf(node) > Math.max(SLIGHT_USE, TIMES_SLOWER * usualUse) || shareOf(node) > MOST_SHARES * usualShare;
         boolean answersLate =

@@ -159,13 +159,13 @@ public final class Placement {
      * Works out the placement.
      *
      * @param atRest lately no shard has changed hands, and the load has not risen
-     * @param catchingUp the nodes that have been late ever since most were
+     * @param spared the nodes that keep their shards, however late they answer
      */
-    public Placement(Survey last, ShardMap known, Settings settings, boolean atRest, Set<String> catchingUp) {
+    public Placement(Survey last, ShardMap known, Settings settings, boolean atRest, Set<String> spared) {
         var outliers = new Outliers(last, new Timing(settings.failureTimeout()));
         ClusterMap map = last.map();
         this.survey = new Survey(
-                new ClusterMap(map.number(), map.placer(), map.shards(), outliers.aside(catchingUp)),
+                new ClusterMap(map.number(), map.placer(), map.shards(), outliers.aside(spared)),
                 last.live(),
                 last.silent());
         this.shards = known.shards().stream().map(ShardId::name).toList();

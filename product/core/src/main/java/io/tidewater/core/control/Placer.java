@@ -7,7 +7,6 @@ import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,10 +31,8 @@ public final class Placer {
     private final MapStore maps;
     private final Stalls stalls;
     private final Runnable onNewMap;
-    private final Set<String> catchingUp = new HashSet<>();
+    private final Arrears arrears;
     private long attendedNanos;
-    private long reviewedNanos;
-    private long sparedUntilNanos;
     private Stalls.@Nullable Work work;
 
     public Placer(Environment env, Timing timing, Stalls stalls, Runnable onNewMap) {
@@ -45,38 +42,21 @@ public final class Placer {
         this.stalls = stalls;
         this.onNewMap = onNewMap;
         this.attendedNanos = loop.nanoTime();
-        this.reviewedNanos = loop.nanoTime();
-        this.sparedUntilNanos = loop.nanoTime();
+        this.arrears = new Arrears(timing, loop.nanoTime());
     }
 
     public ClusterMap map() {
         return maps.newest();
     }
 
-    /** The nodes that have been late ever since most were. Every node keeps track, since any may become the placer. */
-    public Set<String> catchingUp() {
-        return catchingUp;
-    }
-
-    /** A backlog is in proportion to the trouble that left it, and so is the time that is given to work it off. */
-    private void noteBacklogs(Survey survey) {
-        var outliers = new Outliers(survey, timing);
-        long now = loop.nanoTime();
-        if (outliers.areMost(outliers::isBehind)) {
-            long earned = Math.max(0, sparedUntilNanos - reviewedNanos) + 2 * (now - reviewedNanos);
-            sparedUntilNanos = now + Math.min(earned, timing.catchingUp().toNanos());
-            survey.live().forEach(node -> catchingUp.add(node.address()));
-        } else if (now - sparedUntilNanos >= 0) {
-            catchingUp.clear();
-        } else {
-            survey.live().stream().filter(outliers::keepsUp).forEach(node -> catchingUp.remove(node.address()));
-        }
-        reviewedNanos = now;
+    /** The nodes that keep their shards, however late they answer. */
+    public Set<String> spared() {
+        return arrears.spared();
     }
 
     /** Takes one look. The placement is worked out only if this node is to write it. */
     public void review(NodeStatus self, Survey survey, Supplier<Placement> placement) {
-        noteBacklogs(survey);
+        arrears.review(survey, loop.nanoTime());
         long heard = survey.live().stream()
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .mapToLong(NodeReport::map)
@@ -112,7 +92,7 @@ public final class Placer {
         return placer.get().equals(self)
                 || (deputy
                         && new Outliers(survey, timing)
-                                .aside(catchingUp)
+                                .aside(spared())
                                 .contains(survey.map().placer()));
     }
 

@@ -125,13 +125,17 @@ public final class StoreAccess {
 
     /** The peer goes first. It may only be the first to see an outage end, so this node must fail after it. */
     private void compare(Doubt doubt) {
-        List<String> peers = membership.livePeers().stream()
+        List<String> able = membership.livePeers().stream()
                 .filter(Survey::isAble)
                 .map(NodeStatus::address)
-                .filter(membership::reaches)
                 .toList();
+        List<String> peers = able.stream().filter(membership::reaches).toList();
         if (doubt.equals(refused) && doubt.evidence == 0 && doubt.turn > 0) {
             refused = null;
+        } else if (peers.isEmpty() && doubt.proven && !able.isEmpty()) {
+            // A cut from the peers that passed the trial mends nothing here.
+            doubt.trying = true;
+            tryHere(doubt);
         } else if (peers.isEmpty()) {
             // Peers that have restarted can no longer be asked. That they could start shows that the store works for
             // them.
@@ -141,14 +145,18 @@ public final class StoreAccess {
             String peer = peers.get(doubt.turn % peers.size());
             inTime(doubt, env.transport().send(peer, List.of(doubt.trial))).whenComplete((replies, unanswered) -> {
                 if (unanswered == null && replies.getFirst() instanceof Reply.Done) {
-                    inTime(doubt, trials.run(doubt.trial))
-                            .whenComplete((_, failure) -> weigh(doubt, failure == null ? null : describe(failure)));
+                    tryHere(doubt);
                 } else {
                     trials.cleanUpAfter(doubt.trial);
                     weigh(doubt, null);
                 }
             });
         }
+    }
+
+    private void tryHere(Doubt doubt) {
+        inTime(doubt, trials.run(doubt.trial))
+                .whenComplete((_, failure) -> weigh(doubt, failure == null ? null : describe(failure)));
     }
 
     private <T> CompletableFuture<T> inTime(Doubt doubt, CompletableFuture<T> trial) {

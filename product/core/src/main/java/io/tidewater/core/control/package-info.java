@@ -21,7 +21,7 @@
  *   <li>Two nodes that cannot reach each other send their calls through a third.
  *   <li>A node that cannot reach most others gives up its shards after 4.8 s, and one that most others cannot reach
  *       after about 10 s. A peer that has lost its store does not count towards the majority if it only answers pings,
- *       or would break a tie.
+ *       or would break a tie. A node whose peers have all lost their store keeps its shards.
  *   <li>A node that is only too busy to answer keeps its shards, since its load would swamp the rest. That excuse
  *       lasts for 24 s, and after that only while a ping would wait there for over 2.4 s.
  *   <li>A restarted node takes back its own shards, and leaves the others alone for 3.6 s, so that the first one up

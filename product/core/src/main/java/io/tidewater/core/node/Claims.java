@@ -109,6 +109,8 @@ final class Claims {
     /** The replays of shards that are about to come. */
     private final Map<ShardId, CompletableFuture<Replay.Result<Manifest>>> prepared = new HashMap<>();
 
+    private final Map<ShardId, CompletableFuture<?>> readsOfTakeovers = new HashMap<>();
+
     /** The successors of shards that are about to go. Each reads one log at a time, since it may have just started. */
     private final Map<ShardId, String> awaited = new HashMap<>();
 
@@ -201,14 +203,24 @@ final class Claims {
 
     /** Starts taking the shard, unless it is here already. */
     void take(ShardId id) {
-        take(id, takeover -> takeover.runFrom(readLog(id)));
+        take(id, takeover -> {
+            CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
+            readsOfTakeovers.put(id, read);
+            return takeover.runFrom(read);
+        });
     }
 
     /** Reads the log while its owner still serves it. A takeover that goes on from there is only a slow replay (rule R4). */
     CompletableFuture<?> prepare(ShardId id) {
+        CompletableFuture<?> begun = readsOfTakeovers.get(id);
+        if (begun != null) {
+            return begun;
+        }
         CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
         prepared.put(id, read);
-        loop.schedule(timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE), () -> prepared.remove(id, read));
+        loop.resume(read)
+                .whenComplete((_, _) ->
+                        loop.schedule(timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE), () -> prepared.remove(id, read)));
         return read;
     }
 
@@ -217,33 +229,42 @@ final class Claims {
         return earlier == null ? standby.replay(id) : replay.resume(id, earlier);
     }
 
-    /** Stops at once, for a successor that is claiming the shard because this node is too slow to hand it over. */
-    void shed(Shard shard, NodeStatus successor) {
-        node.counters().increment(Counters.Count.SHEDS);
-        enter(shard.id(), new Leaving(shard, successor.address()));
-        shard.close("this node cannot keep up while others can");
+    /** Stops without a write, for a successor that is claiming the shard because this node is too slow to hand it over. */
+    void shed(Shard shard, NodeStatus successor, BooleanSupplier stillFit) {
+        onceReadBy(successor, shard, stillFit, () -> {
+            node.counters().increment(Counters.Count.SHEDS);
+            enter(shard.id(), new Leaving(shard, successor.address()));
+            shard.close("this node cannot keep up while others can");
+        });
     }
 
-    /** The shard is served until its successor has read the log, so writers wait only for the end of it to be read. */
     void handOver(Shard shard, NodeStatus successor, BooleanSupplier stillFit) {
-        if (awaited.containsValue(successor.address())) {
+        if (!awaited.containsValue(successor.address())) {
+            onceReadBy(successor, shard, stillFit, () -> handOverNow(shard, successor));
+        }
+    }
+
+    /**
+     * The shard is served until its successor has read the log, so writers wait only for the end of it to be read. A successor
+     * that fails or is late gets nothing. It reads on, and may be asked again.
+     */
+    private void onceReadBy(NodeStatus successor, Shard shard, BooleanSupplier stillFit, Runnable letGo) {
+        if (awaited.putIfAbsent(shard.id(), successor.address()) != null) {
             return;
         }
-        awaited.put(shard.id(), successor.address());
         var ready = peers.send(
                 successor.address(), List.of(new Call.PrepareShard(shard.id().name())));
         loop.resume(loop.cancelAfter(timeout.multipliedBy(TIMEOUTS_TO_PREPARE), ready))
-                .whenComplete((_, _) -> {
+                .whenComplete((replies, failure) -> {
+                    if (failure != null || !(replies.getFirst() instanceof Reply.Done)) {
+                        loop.schedule(timeout, () -> awaited.remove(shard.id()));
+                        return;
+                    }
                     awaited.remove(shard.id());
-                    if (shard.isOpen() && stillFit.getAsBoolean()) {
-                        handOverNow(shard, successor);
+                    if (served().contains(shard) && stillFit.getAsBoolean()) {
+                        letGo.run();
                     }
                 });
-    }
-
-    /** Whether the shard's successor is reading its log. */
-    boolean isPromised(Shard shard) {
-        return awaited.containsKey(shard.id());
     }
 
     /**
@@ -276,6 +297,7 @@ final class Claims {
         replayMemory.begin(id);
         start.run(takeover).whenComplete((outcome, failure) -> {
             replayMemory.end(id);
+            readsOfTakeovers.remove(id);
             if (failure != null) {
                 refuse(id, TidewaterException.from(failure));
                 return;

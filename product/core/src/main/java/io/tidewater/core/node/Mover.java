@@ -125,7 +125,7 @@ final class Mover {
                     && survey.placer().isPresent();
             waiting |= to.isPresent() || splits;
             if (to.isPresent() && survey.map().setsAside(self)) {
-                claims.shed(shard, to.get());
+                claims.shed(shard, to.get(), () -> directory.mayHaveShards(to.get()));
             } else if (to.isPresent() && !inBurst) {
                 handOver(shard, to.get(), shard.waitingForStore().compareTo(timing.suspicion()) > 0 || !self.steady());
             } else if (splits && !inBurst && claims.isQuiet() && shard.shortenLog()) {
@@ -170,22 +170,24 @@ final class Mover {
         placement
                 .apply(reached)
                 .moves()
-                .forEach((name, to) -> claims.served(name).ifPresent(shard -> handOver(shard, to, overdue)));
+                .forEach((name, to) -> claims.served(name).ifPresent(shard -> {
+                    if (!overdue) {
+                        handOver(shard, to, false);
+                    } else if (membership.confirms(to.address())) {
+                        // This process is about to end, whether or not the successor is ready.
+                        claims.handOverNow(shard, to);
+                    }
+                }));
         return false;
     }
 
-    /** @param hurried whether to go ahead though writers will wait while the successor reads a long log */
+    /** @param hurried whether to begin without first packing the log, which a node in trouble may never get done */
     private void handOver(Shard shard, NodeStatus to, boolean hurried) {
         if (!hurried && !packed.contains(shard) && shard.shortenLog()) {
             packed.add(shard);
             loop.schedule(timing.discovery(), () -> packed.remove(shard));
         }
-        if (claims.isPromised(shard) || !(hurried || packed.contains(shard)) || !membership.confirms(to.address())) {
-            return;
-        }
-        if (hurried) {
-            claims.handOverNow(shard, to);
-        } else {
+        if ((hurried || packed.contains(shard)) && membership.confirms(to.address())) {
             claims.handOver(shard, to, () -> membership.reaches(to.address()) && directory.mayHaveShards(to));
         }
     }

@@ -364,7 +364,7 @@ final class NodeController implements Claims.Listener {
     }
 
     private Placement placementOf(Survey some) {
-        return new Placement(some, map, node.settings(), directory.isAtRest(), placer.catchingUp());
+        return new Placement(some, map, node.settings(), directory.isAtRest(), placer.spared());
     }
 
     private void resurvey() {

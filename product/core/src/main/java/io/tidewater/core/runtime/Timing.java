@@ -19,9 +19,19 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(2L + rank);
     }
 
-    /** The longest that nodes get to work off their backlogs after trouble that most of them shared. */
+    /** After trouble that most nodes shared, their waits and their counts of rows still show it for this long. */
     public Duration catchingUp() {
-        return failureTimeout.multipliedBy(50);
+        return failureTimeout.multipliedBy(6);
+    }
+
+    /** How far a node's rows may fall behind before its shards go to nodes that lack room. */
+    public Duration arrears() {
+        return failureTimeout.multipliedBy(2);
+    }
+
+    /** How long a late node's earlier rate of rows is remembered. */
+    public Duration usualPace() {
+        return failureTimeout.multipliedBy(25);
     }
 
     /** After every node has died, they come back within about this of each other. */

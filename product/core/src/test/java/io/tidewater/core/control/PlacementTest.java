@@ -303,12 +303,12 @@ class PlacementTest {
     }
 
     @Test
-    void aNodeThatLagsHasNotCaughtUpThoughNoWatcherHasAFigureForIt() {
+    void aNodeThatLagsHasNoRoomThoughNoWatcherHasAFigureForIt() {
         growTo(5);
         lagging.add("n3");
 
         assertThat(statuses())
-                .filteredOn(outliers()::keepsUp)
+                .filteredOn(outliers()::hasRoom)
                 .map(NodeStatus::address)
                 .hasSize(4)
                 .doesNotContain("n3");

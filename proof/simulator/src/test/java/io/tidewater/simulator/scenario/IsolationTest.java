@@ -194,6 +194,43 @@ class IsolationTest {
         }
     }
 
+    @Test
+    void aCutInALargerClusterThatLagsIsActedOn() {
+        var story = new Story(Settings.builder(), 1);
+        Machine cut = story.cluster.addMachine();
+        story.pass(15);
+        story.cluster.machines().forEach(machine -> machine.lagBy(Duration.ofSeconds(1)));
+        for (Machine peer : story.peersOf(cut)) {
+            story.cluster.network().cut(peer.address(), cut.address());
+            story.cluster.network().cut(cut.address(), peer.address());
+        }
+        story.pass(60);
+
+        assertThat(cut.count(Counters.Count.CLAIMS_LOST)).as("shards given up").isPositive();
+        assertThat(story.peersOf(cut)).allMatch(peer -> peer.count(Counters.Count.CLAIMS_LOST) == 0);
+    }
+
+    @Test
+    void aSoundNodeThatIsCutFromTwoWithStoreTroubleKeepsItsShards() {
+        var story = new Story(Story.hasty().shards(6), 1);
+        Machine sound = story.cluster.machines().getFirst();
+        for (Machine peer : story.peersOf(sound)) {
+            story.hold(sentBy(peer)
+                    .and(request -> ShardStriping.INSTANCE.stripeOf(request.key(), SimulatedStore.STRIPES) == 1));
+        }
+        story.pass(30);
+        long lost = sound.count(Counters.Count.CLAIMS_LOST);
+        for (Machine peer : story.peersOf(sound)) {
+            story.cluster.network().cut(peer.address(), sound.address());
+            story.cluster.network().cut(sound.address(), peer.address());
+        }
+        story.pass(60);
+
+        assertThat(sound.count(Counters.Count.CLAIMS_LOST))
+                .as("shards given up")
+                .isEqualTo(lost);
+    }
+
     private static NodeStatus statusAt(Story story, Machine asked, Machine subject) {
         return ((Reply.Status) story.await(story.ask(asked, new Call.GetStatus())))
                 .nodes().stream()

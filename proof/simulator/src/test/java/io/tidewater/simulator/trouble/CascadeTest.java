@@ -3,7 +3,10 @@ package io.tidewater.simulator.trouble;
 import static io.tidewater.simulator.trouble.Figures.Tables.OTHERS;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.simulator.cluster.Machine;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,51 @@ class CascadeTest {
         assertSoftly(limits -> {
             limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
             limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.95);
+        });
+    }
+
+    @Test
+    void aBusyClusterRecoversOnceAThirdOfItsNodesHaveRestarted() {
+        var rig = new Rig(Collections.nCopies(6, 0.25), Rig.SEED);
+
+        Figures figures = rig.run(() -> {
+            for (Machine node : List.of(rig.node(1), rig.node(4))) {
+                node.kill();
+                rig.world.after(Duration.ofSeconds(3), node::start);
+            }
+        });
+
+        assertSoftly(limits -> {
+            limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(40);
+            limits.assertThat(figures.appendP99(OTHERS)).as("appends").isLessThanOrEqualTo(10);
+        });
+    }
+
+    @Test
+    void busyNodesThatAllRestartKeepTheirShardsAndRecover() {
+        var rig = new Rig(Collections.nCopies(4, 0.25), Rig.SEED);
+
+        Figures figures = rig.run(() -> {
+            rig.cluster.machines().forEach(Machine::kill);
+            rig.cluster.machines().forEach(Machine::start);
+        });
+
+        assertSoftly(limits -> {
+            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
+            limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(40);
+        });
+    }
+
+    @Test
+    void busyNodesThatAllCrawlKeepTheirShardsAndRecover() {
+        var rig = new Rig(Collections.nCopies(6, 0.25), Rig.SEED);
+
+        Figures figures = rig.run(
+                () -> rig.cluster.machines().forEach(node -> node.crawl(Duration.ofMillis(24), Duration.ofMillis(76))));
+
+        assertSoftly(limits -> {
+            limits.assertThat(figures.events().takeovers()).as("takeovers").isZero();
+            limits.assertThat(figures.backIn()).as("back in").isFinite();
         });
     }
 

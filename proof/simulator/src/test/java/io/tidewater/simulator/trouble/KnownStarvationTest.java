@@ -6,7 +6,6 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -50,25 +49,5 @@ class KnownStarvationTest {
         Figures figures = rig.run(() -> rig.load.floodMostTables(10));
 
         assertSoftly(fault -> fault.assertThat(figures.appendP99(OTHERS)).isLessThanOrEqualTo(2));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The cluster stays behind long after the nodes are back",
-            withExceptions = MultipleFailuresError.class)
-    void aBusyClusterRecoversOnceAThirdOfItsNodesHaveRestarted() {
-        var rig = new Rig(Collections.nCopies(6, 0.25), Rig.SEED);
-
-        Figures figures = rig.run(() -> {
-            for (Machine node : List.of(rig.node(1), rig.node(4))) {
-                node.kill();
-                rig.world.after(Duration.ofSeconds(3), node::start);
-            }
-        });
-
-        assertSoftly(fault -> {
-            fault.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(40);
-            fault.assertThat(figures.appendP99(OTHERS)).as("appends").isLessThanOrEqualTo(10);
-        });
     }
 }
