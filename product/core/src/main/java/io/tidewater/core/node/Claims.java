@@ -4,6 +4,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -27,10 +28,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -109,7 +112,8 @@ final class Claims {
     /** The replays of shards that are about to come. */
     private final Map<ShardId, CompletableFuture<Replay.Result<Manifest>>> prepared = new HashMap<>();
 
-    private final Map<ShardId, CompletableFuture<?>> readsOfTakeovers = new HashMap<>();
+    /** The shards that are to be taken from a slow node, as soon as their logs are read. */
+    private final Set<ShardId> toRelieve = new HashSet<>();
 
     /** The successors of shards that are about to go. Each reads one log at a time, since it may have just started. */
     private final Map<ShardId, String> awaited = new HashMap<>();
@@ -203,18 +207,25 @@ final class Claims {
 
     /** Starts taking the shard, unless it is here already. */
     void take(ShardId id) {
-        take(id, takeover -> {
-            CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
-            readsOfTakeovers.put(id, read);
-            return takeover.runFrom(read);
-        });
+        take(id, takeover -> takeover.runFrom(readLog(id)));
+    }
+
+    /** The same for a shard that is still served. Calls for it wait here once the takeover begins, so the log is read first. */
+    void takeOnceRead(ShardId id, BooleanSupplier stillFit) {
+        if (!states.containsKey(id) && toRelieve.add(id)) {
+            loop.resume(prepare(id)).whenComplete((_, failure) -> {
+                loop.schedule(timeout, () -> toRelieve.remove(id));
+                if (failure == null && stillFit.getAsBoolean()) {
+                    take(id);
+                }
+            });
+        }
     }
 
     /** Reads the log while its owner still serves it. A takeover that goes on from there is only a slow replay (rule R4). */
     CompletableFuture<?> prepare(ShardId id) {
-        CompletableFuture<?> begun = readsOfTakeovers.get(id);
-        if (begun != null) {
-            return begun;
+        if (states.get(id) instanceof Taking || states.get(id) instanceof Serving) {
+            return Futures.done();
         }
         CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
         prepared.put(id, read);
@@ -297,7 +308,6 @@ final class Claims {
         replayMemory.begin(id);
         start.run(takeover).whenComplete((outcome, failure) -> {
             replayMemory.end(id);
-            readsOfTakeovers.remove(id);
             if (failure != null) {
                 refuse(id, TidewaterException.from(failure));
                 return;

@@ -143,7 +143,8 @@ final class Mover {
                 .flatMap(shard -> Stream.ofNullable(survey.holderOf(shard.id())))
                 .filter(holder ->
                         survey.destinationOf(holder).filter(self::equals).isPresent())
-                .forEach(holder -> claims.take(ShardId.parse(holder.shard().id(), map.roots())));
+                .forEach(holder -> claims.takeOnceRead(
+                        ShardId.parse(holder.shard().id(), map.roots()), () -> directory.mayHaveShards(self)));
     }
 
     /**
