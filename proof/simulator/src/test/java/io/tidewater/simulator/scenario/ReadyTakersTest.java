@@ -66,6 +66,7 @@ class ReadyTakersTest {
             List<Client.Writer> writers =
                     IntStream.range(0, 48).mapToObj(i -> story.open("job-" + i)).toList();
             story.pass(15);
+            writers.stream().map(writer -> writer.append(1)).toList().forEach(story::await);
             Machine slow = story.owner();
             var reads = story.hold(sentBy(slow)
                     .negate()

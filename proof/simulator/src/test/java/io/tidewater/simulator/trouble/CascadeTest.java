@@ -48,19 +48,23 @@ class CascadeTest {
     }
 
     @Test
-    void aBusyClusterRecoversOnceAThirdOfItsNodesHaveRestarted() {
+    void aBusyClusterEmptiesNobodyAndRecoversOnceAThirdOfItsNodesHaveRestarted() {
         var rig = new Rig(Collections.nCopies(6, 0.25), Rig.SEED);
 
-        Figures figures = rig.run(() -> {
+        Figures figures = restartAThird(rig);
+
+        assertSoftly(limits -> {
+            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
+            limits.assertThat(figures.backIn()).as("back in").isFinite();
+        });
+    }
+
+    static Figures restartAThird(Rig rig) {
+        return rig.run(() -> {
             for (Machine node : List.of(rig.node(1), rig.node(4))) {
                 node.kill();
                 rig.world.after(Duration.ofSeconds(3), node::start);
             }
-        });
-
-        assertSoftly(limits -> {
-            limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(40);
-            limits.assertThat(figures.appendP99(OTHERS)).as("appends").isLessThanOrEqualTo(10);
         });
     }
 

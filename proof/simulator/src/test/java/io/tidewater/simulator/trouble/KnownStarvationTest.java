@@ -50,4 +50,20 @@ class KnownStarvationTest {
 
         assertSoftly(fault -> fault.assertThat(figures.appendP99(OTHERS)).isLessThanOrEqualTo(2));
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "The cluster stays behind long after the nodes are back",
+            withExceptions = MultipleFailuresError.class)
+    void aBusyClusterRecoversOnceAThirdOfItsNodesHaveRestarted() {
+        // Some seeds meet the limits by luck.
+        for (long seed = Rig.SEED; seed < Rig.SEED + 8; seed++) {
+            Figures figures = CascadeTest.restartAThird(new Rig(Collections.nCopies(6, 0.25), seed));
+
+            assertSoftly(fault -> {
+                fault.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(40);
+                fault.assertThat(figures.appendP99(OTHERS)).as("appends").isLessThanOrEqualTo(10);
+            });
+        }
+    }
 }
