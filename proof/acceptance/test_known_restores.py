@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from frail import FrailCluster
-from harness import PATIENCE_S
+from harness import CLEAN_ENV, PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks
@@ -74,3 +74,21 @@ def test_a_backup_needs_no_more_memory_for_a_table_that_is_spread_over_many_shar
     with the_fault():
         assert b"OutOfMemoryError" not in errors
     assert backup.returncode == 0, errors
+
+
+@known("N493: the list of dropped tables is a field of level 4")
+def test_the_last_release_reads_a_backup_of_its_own_cluster_after_a_drop(frail: FrailCluster) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    frail.run("backup", "--to", VAULT)
+    frail.run("table", "drop", TABLE, "--yes")
+    frail.run("backup", "--to", VAULT)
+
+    restore = [frail.launcher, "restore", "--from", VAULT, "--store", NEW]
+    done = subprocess.run(restore, env={**CLEAN_ENV, **frail.env}, capture_output=True, timeout=PATIENCE_S, check=False)
+
+    with the_fault():
+        assert b"format version 4" not in done.stderr
+    assert done.returncode == 0

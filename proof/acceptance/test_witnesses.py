@@ -58,8 +58,10 @@ def test_or_until_its_objects_are_put_back(frail: FrailCluster) -> None:
     assert notes(frail) == ["kept", "lost"]
 
 
-@pytest.mark.parametrize("trimmed", [False, True])
-def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(frail: FrailCluster, trimmed: bool) -> None:
+@pytest.mark.parametrize(("trimmed", "split"), [(False, False), (True, False), (False, True)])
+def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(
+    frail: FrailCluster, trimmed: bool, split: bool
+) -> None:
     whole = lose_a_row_without_trace(frail)
     disk = frail.directory / "0"
     aside = disk.rename(frail.directory / "aside")
@@ -75,6 +77,9 @@ def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(frail: Frai
 
     if trimmed:
         wait_until(has_a_later_snapshot, "a snapshot")
+    if split:
+        frail.run("shard", "split", shard, "--yes")
+        writer.append("new")
     stop_nodes(frail)
     shutil.rmtree(disk)
     aside.rename(disk)
@@ -154,3 +159,8 @@ def test_a_stopped_cluster_does_not_start_on_one_original_and_one_copy(
         frail.start_nodes(*flags)
         assert frail.count(TABLE) == 1
         stop_nodes(frail)
+
+    shutil.rmtree(frail.directory / "0")
+    del frail.env["TIDEWATER_ENDPOINT"]
+    frail.launch_nodes()
+    assert frail.nodes[0].wait(PATIENCE_S) == 1

@@ -1,8 +1,5 @@
 package io.tidewater.server;
 
-import io.tidewater.core.control.buckets.Endpoints;
-import io.tidewater.server.cache.DiskLandmarks;
-import io.tidewater.core.port.Landmarks;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.ExecutorScheduler;
@@ -12,8 +9,10 @@ import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.control.buckets.ClusterBuckets;
+import io.tidewater.core.control.buckets.Endpoints;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.port.Landmarks;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.MemoryUse;
@@ -21,6 +20,7 @@ import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.server.cache.DiskLandmarks;
 import io.tidewater.server.cache.DiskPackCache;
 import io.tidewater.server.calls.CallsApi;
 import io.tidewater.server.calls.ConnectApi;
@@ -106,16 +106,20 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
-            if (!settings.get(Options.BUCKET_MOVED)) {
+            if (settings.get(Options.BUCKET_MOVED)) {
+                endpoints.record();
+                endpoints.retireOthers();
+            } else {
                 endpoints.requireUnmixed();
+                endpoints.record();
             }
-            endpoints.record();
             s3.keepWarm();
             return new Storage(
                     buckets,
                     s3.scheduler(NodeThreads::halt),
                     s3::endpoint,
-endpoints.name(), s3.region(),
+                    endpoints.name(),
+                    s3.region(),
                     s3::urlToRead,
                     s3::headersToRead);
         });
@@ -133,7 +137,8 @@ endpoints.name(), s3.region(),
                         new MemoryBucket(),
                         new ThreadScheduler("store", NodeThreads::halt),
                         _ -> Optional.empty(),
-"memory", "none",
+                        "memory",
+                        "none",
                         null,
                         null));
     }
@@ -143,7 +148,8 @@ endpoints.name(), s3.region(),
             Bucket bucket,
             ExecutorScheduler scheduler,
             IntFunction<Optional<URI>> endpoints,
-String nameOfEndpoints, String region,
+            String nameOfEndpoints,
+            String region,
             @Nullable BiFunction<String, Duration, Optional<String>> signer,
             @Nullable ReadSigner readSigner) {}
 
@@ -178,8 +184,11 @@ String nameOfEndpoints, String region,
         own(exposure.keepCurrent(address, listener, connections));
         Supplier<HttpOptions> towardsPeers = () -> exposure.towardsPeers(address);
         directory = directoryOf(settings, address);
-        Landmarks landmarks = storage.bucket().buckets().clusterId()
-                .<Landmarks>map(id -> own(new DiskLandmarks(directory.resolve("landmarks"), id, storage.nameOfEndpoints())))
+        Landmarks landmarks = storage.bucket()
+                .buckets()
+                .clusterId()
+                .<Landmarks>map(
+                        id -> own(new DiskLandmarks(directory.resolve("landmarks"), id, storage.nameOfEndpoints())))
                 .orElse(Landmarks.NONE);
         var cache = own(openCache(settings, directory));
         // No thread of the node's may wait for the disk.
@@ -200,16 +209,17 @@ String nameOfEndpoints, String region,
                 protocol,
                 memory,
                 new Environment(
-                        threads.loop(),
-                        threads.background(),
-                        threads.chores(),
-                        listener.afterHandshakes(threads.workers()),
-                        Runtime.getRuntime().availableProcessors(),
-                        store,
-                        peers,
-                        lake,
-                        cache,
-                        RowFormats::decode).with(landmarks));
+                                threads.loop(),
+                                threads.background(),
+                                threads.chores(),
+                                listener.afterHandshakes(threads.workers()),
+                                Runtime.getRuntime().availableProcessors(),
+                                store,
+                                peers,
+                                lake,
+                                cache,
+                                RowFormats::decode)
+                        .with(landmarks));
         node.start().join();
 
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));

@@ -88,7 +88,8 @@ final class Witness {
         return env.loop()
                 .resume(examine(shard, landmark)
                         .thenCompose(
-                                found -> found == Finding.PASSED ? Futures.completed(found) : examine(shard, landmark)))
+                                found -> found == Finding.PASSED ? Futures.completed(found) : examine(shard, landmark))
+                        .thenCompose(found -> unlessAccepted(found, shard, landmark)))
                 .thenCompose(
                         found -> found == Finding.PASSED ? Futures.completed(true) : report(shard, recalled, found))
                 .exceptionally(failure -> {
@@ -116,17 +117,38 @@ final class Witness {
             LOG.error("{}. {}", lack, Takeover.AFTER_A_LOSS);
             return highWater.keep(shard.name(), landmark.position()).thenApply(_ -> false);
         }
-        // The log has filled the position again, or soon will, so the mark goes where that does not reach it.
-        return newest(Stream.of(shard), LogFolder::log, Long.MAX_VALUE)
-                .thenCompose(end -> highWater.keep(
-                        shard.name(),
-                        Math.max(landmark.position(), end.map(Keys::numberIn).orElse(0L)) + Reconciler.LEAP))
-                .thenApply(_ -> {
-                    objection.complete(
-                            lack + ", and the log has gone on without it. Acknowledged rows may be missing. Stop every"
-                                    + " node, and make a new cluster with `tidewater restore`, or run `tidewater accept-loss`");
-                    return true;
-                });
+        return markAhead(shard, landmark).thenApply(_ -> {
+            objection.complete(
+                    lack + ", and the log has gone on without it. Acknowledged rows may be missing. Stop every"
+                            + " node, and make a new cluster with `tidewater restore`, or run `tidewater accept-loss`");
+            return true;
+        });
+    }
+
+    /** The log has filled the position again, or soon will, so the mark goes where that does not reach it. A split passes it on. */
+    private CompletableFuture<Void> markAhead(ShardId shard, Landmark landmark) {
+        return newest(shard.children().stream(), LogFolder::snapshots, Long.MAX_VALUE)
+                .thenCompose(split -> split.isPresent()
+                        ? Futures.all(shard.children().stream()
+                                        .map(child -> markAhead(child, landmark))
+                                        .toList())
+                                .thenRun(() -> {})
+                        : newest(Stream.of(shard), LogFolder::log, Long.MAX_VALUE)
+                                .thenCompose(end -> highWater.keep(
+                                        shard.name(),
+                                        Math.max(
+                                                        landmark.position(),
+                                                        end.map(Keys::numberIn).orElse(0L))
+                                                + Reconciler.LEAP)));
+    }
+
+    /** An accepted loss gives a split shard no new snapshot. */
+    private CompletableFuture<Finding> unlessAccepted(Finding found, ShardId shard, Landmark landmark) {
+        return found != Finding.FORKED
+                ? Futures.completed(found)
+                : env.store()
+                        .find(Keys.ended(0, shard, landmark.incarnation()))
+                        .thenApply(ended -> ended.isPresent() ? Finding.PASSED : found);
     }
 
     /** In this order, since an object is trimmed only once a snapshot covers it. */

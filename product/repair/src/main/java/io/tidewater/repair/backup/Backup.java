@@ -27,6 +27,7 @@ import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -224,7 +225,11 @@ public final class Backup implements Source.Sink {
                                 source.logEnds(),
                                 List.of(),
                                 superseded,
-                                dropped.stream().flatMap(Optional::stream).toList())));
+                                dropped.stream()
+                                        .flatMap(Optional::stream)
+                                        .sorted(Comparator.comparingLong(RunResult.DroppedPart::asOfMillis)
+                                                .reversed())
+                                        .toList())));
     }
 
     /** Takes the {@code gone} tables over from one part of the last index, unless their time is up, and adds them to {@code kept}. */

@@ -33,10 +33,15 @@ import org.slf4j.LoggerFactory;
 public final class DiskLandmarks implements Landmarks, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskLandmarks.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
-    private static final Pattern LINE = Pattern.compile("(\\S+) ((\\S+) (\\S+) (\\d+) (-?\\d+) (\\d+) (\\S+) (\\S+))\\n");
+    private static final Pattern LINE =
+            Pattern.compile("(\\S+) ((\\S+) (\\S+) (\\d+) (-?\\d+) (\\d+) (\\S+) (\\S+))\\n");
 
     private final ThreadPoolExecutor disk = new ThreadPoolExecutor(
-            1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("landmarks").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     private final Map<String, Landmark> unwritten = new ConcurrentHashMap<>();
@@ -99,8 +104,13 @@ public final class DiskLandmarks implements Landmarks, AutoCloseable {
             if (!line.lookingAt() || !line.group(1).equals(checksumOf(line.group(2)))) {
                 return Optional.empty();
             }
-            var landmark = new Landmark(line.group(3), line.group(4), Long.parseLong(line.group(5)),
-                    Long.parseLong(line.group(6)), Long.parseLong(line.group(7)), line.group(8));
+            var landmark = new Landmark(
+                    line.group(3),
+                    line.group(4),
+                    Long.parseLong(line.group(5)),
+                    Long.parseLong(line.group(6)),
+                    Long.parseLong(line.group(7)),
+                    line.group(8));
             return Optional.of(new Recalled(landmark, !line.group(9).equals(endpoints)));
         } catch (IOException _) {
             return Optional.empty();

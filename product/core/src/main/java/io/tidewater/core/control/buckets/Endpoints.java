@@ -48,8 +48,12 @@ public final class Endpoints {
         if (buckets.size() == 1) {
             return;
         }
-        List<List<String>> known = ask(number -> buckets.get(number).firstKeys(folderIn(number))).stream()
-                .flatMap(List::stream)
+        // Each by itself, since a bucket that has been moved from keeps the records that it had.
+        ask(number -> buckets.get(number).firstKeys(folderIn(number))).forEach(this::requireUnmixedIn);
+    }
+
+    private void requireUnmixedIn(List<String> records) {
+        List<List<String>> known = records.stream()
                 .map(key -> List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
                 .filter(earlier -> earlier.size() == hashes.size())
                 .toList();
@@ -76,6 +80,19 @@ public final class Endpoints {
     public void record() {
         if (buckets.size() > 1) {
             var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]));
+        }
+    }
+
+    /** After a move, so that the former endpoints count as a mix. */
+    public void retireOthers() {
+        if (buckets.size() > 1) {
+            var _ = ask(number -> {
+                BlockingBucket bucket = buckets.get(number);
+                bucket.firstKeys(folderIn(number)).stream()
+                        .filter(key -> !key.equals(folderIn(number) + name()))
+                        .forEach(bucket::delete);
+                return true;
+            });
         }
     }
 
