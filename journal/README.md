@@ -12,7 +12,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Rows after a takeover](decisions/log/cold-takeover.md) Where does a new owner get its rows? (superseded in part)
 - [The heir follows the log](decisions/log/following-the-log.md) How is a takeover kept short?
-- [Why an owner cannot leave a bucket that is wholly down](decisions/log/leaving-a-dead-bucket.md)
+- [A node's disk bears witness against a wound-back store](decisions/log/landmarks.md)
+- [K136: why an owner cannot leave a bucket that is wholly down](decisions/log/leaving-a-dead-bucket.md)
 - [Levels: an envelope names the lowest version that holds its contents](decisions/log/levels.md)
 - [The log holds commands, and applying them decides](decisions/log/log-of-commands.md) Why is a record judged when it is applied?
 - [Modelling the chain of segments, with splits, packs and losses](decisions/log/modelling-segments.md)
@@ -73,6 +74,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md)
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
 - [Others' word for a death, a measured capacity, and a stricter test of room](decisions/control/frozen-starved-and-full-nodes.md)
+- [Telling a full node from a broken one](decisions/control/full-or-broken.md)
 - [Telling a slow node from a slow cluster, a slow bucket and a busy node](decisions/control/judging-by-waits.md)
 - [12, 24 and 300 small nodes in trouble, on one machine](decisions/control/many-small-nodes-in-trouble.md)
 - [Membership at 300 nodes](decisions/control/membership-at-scale.md) Can 300 nodes all ping each other? (superseded)
@@ -129,12 +131,15 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A job has one connection, and nodes relay its appends](decisions/clients/a-job-has-one-connection.md)
 - [A writer keeps a spare connection](decisions/clients/a-spare-connection.md)
 - [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
+- [Connectors write in the newest schema, and translate former names](decisions/clients/connectors-follow-names.md)
 - [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
 - [A stream that is behind joins its batches](decisions/clients/joined-backlogs.md)
 - [The Kafka sink seeks for itself, and checks each table's cursor](decisions/clients/kafka-cursors-decide.md)
+- [A Kafka cursor keeps its gaps, and a commit says where reading began](decisions/clients/kafka-cursors-keep-gaps.md)
 - [The Kafka Connect sink: a stream for each table and partition](decisions/clients/kafka-sink.md)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
+- [Leads about Kafka, Flink and Spark](decisions/clients/leads-of-connectors.md)
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
 - [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
 - [A checkpoint, seal or scan waits for its own client's batches](decisions/clients/reads-wait-for-own-batches.md)
@@ -213,6 +218,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Testing
 
+- [One history run has cores of its own (K157, K159)](decisions/testing/a-quiet-history-run.md) How can CI judge waits while every core is busy?
 - [A shorter manual](decisions/testing/a-shorter-manual.md) What does the manual leave out, and where did that go?
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
@@ -231,6 +237,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [The scripts that showed earlier faults, run again on 0.3.0](decisions/testing/old-reproductions-run-again.md)
+- [Promises that disagreed, or had been dropped](decisions/testing/promises-that-disagreed-or-were-dropped.md)
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
 - [A reading of the tests that changed with removals and the speed work](decisions/testing/reading-of-the-tests-for-removals-and-speed.md)
@@ -270,9 +277,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### A shard's streams, packs and merges
 
 - [The digest of a batch missed a map whose values had changed places](bugs/shard/digest-missed-swapped-map-values.md)
-- [K12: a stale open fenced a live writer](bugs/shard/k12-stale-open-fences-live-writer.md)
+- [K147, K12: a stale open fenced a live writer](bugs/shard/k12-stale-open-fences-live-writer.md)
 - [K20: a broken table that was still written to stopped the healthy ones](bugs/shard/k20-broken-table-fills-the-backlog.md)
-- [K31: an upload that lands very late is never deleted (open)](bugs/shard/k31-late-uploads-stay.md)
+- [K145, K31: an upload that lands very late is never deleted (open)](bugs/shard/k31-late-uploads-stay.md)
+- [K126: a shard's state grows with each change of owner](bugs/shard/k126-lineage-grows.md)
 - [A late copy of a staged batch let its part be committed again](bugs/shard/n106-a-part-was-committed-twice.md)
 - [After a column was added, a used handle's commit of other floats got 200](bugs/shard/n107-a-used-handle-dropped-floats.md)
 - [After columns changed, a stored commit was told that it was not stored](bugs/shard/n108-a-stored-commit-was-called-not-stored.md)
@@ -290,6 +298,15 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N282: After a float is widened, a true repeat is not confirmed](bugs/shard/n282-widening-hides-repeats.md)
 - [N283: A commit that ends in a row of nulls is not confirmed across the rise to level 4](bugs/shard/n283-rise-hides-a-commit.md)
 - [N333: A retried snapshot could leave a deleted row in an idle log](bugs/shard/n333-retried-snapshot-keeps-rows.md)
+- [N362: On a store without dates, a fast clock forgot posts' keys](bugs/shard/n362-a-fast-clock-forgot-keys.md)
+- [N363: The repeat of a batch without rows moved the cursor back](bugs/shard/n363-a-repeat-moved-a-cursor-back.md)
+- [N364: Values that end in their own checksum passed for repeats](bugs/shard/n364-checksummed-values-passed-for-repeats.md)
+- [N366: Deleted values stayed in an idle tablet's snapshot](bugs/shard/n366-a-merges-bounds-stayed-in-an-idle-log.md)
+- [N403: A node that woke from a freeze put erased rows back in the bucket](bugs/shard/n403-a-woken-owner-uploaded-erased-rows.md)
+- [N462: parts that wait for a dead bucket can keep a sound table from writing](bugs/shard/n462-stuck-parts-starve-other-tables.md)
+- [N481: Some true repeats were refused across the rise to level 4](bugs/shard/n481-repeats-across-the-rise-of-level.md)
+- [N482: A repeat still moved the cursor back while the next was being logged](bugs/shard/n482-a-repeat-overtook-a-cursor.md)
+- [N484: A post with a date far in the future kept its key for good](bugs/shard/n484-a-future-date-kept-a-key.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
 - [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
@@ -297,7 +314,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [On a slow cluster, an open that was sent again and again never finished](bugs/shard/retried-opens-never-finished.md)
 - [On four buckets, one slow bucket could still fill the memory of large passes](bugs/shard/slow-bucket-fills-the-room-by-many-routes.md)
 - [A bucket that was slow, but answered, held up the tables of other buckets](bugs/shard/slow-bucket-holds-up-the-others.md)
-- [One sparse table that could not upload held up every checkpoint by 30 s](bugs/shard/sparse-pass-holds-up-the-others.md)
+- [K139: one sparse table that could not upload held up every checkpoint by 30 s](bugs/shard/sparse-pass-holds-up-the-others.md)
 - [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](bugs/shard/sparse-passes-fill-the-heap.md)
 
 ### Changing and publishing tables
@@ -311,7 +328,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K8: a look-up that could not get its version in 3 s answered with the last one](bugs/table/k8-stale-look-up.md)
 - [K9: with every node down, the stored table could be an hour old](bugs/table/k9-stored-table-an-hour-old.md)
 - [K13: clocks that differed shortened the life of a receipt](bugs/table/k13-wrong-clocks-shorten-receipts.md)
-- [One run with a long `retention` stopped the deletion of all later files](bugs/table/long-retention-holds-later-files.md)
+- [K122: an erased customer's name stayed in filters](bugs/table/k122-filters-outlive-an-erasure.md)
+- [K146: one run with a long `retention` stopped the deletion of all later files](bugs/table/long-retention-holds-later-files.md)
 - [A look-up that met a hand-over or a split answered without the merged rows](bugs/table/look-up-stale-during-hand-over.md)
 - [A look-up of a busy table on a slow store chased ever newer merges](bugs/table/look-ups-chase-a-busy-table.md)
 - [Thousands of jobs that added the same column hung the whole shard](bugs/table/many-alters-wedge-shard.md)
@@ -350,12 +368,19 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K21: at three quarters of capacity, shards went on splitting and moving](bugs/control/k21-placement-does-not-rest.md)
 - [K17 and K22: does trouble end when its cause does?](bugs/control/k22-does-overload-end.md)
 - [K23: stalls with no fault on were not reproduced](bugs/control/k23-unexplained-stalls.md)
+- [K109: A stopped cluster started on one original bucket and one copy](bugs/control/k109-mix-of-original-and-copy.md)
+- [K127, K128, K133, K137: sound nodes were emptied, and a broken one was spared](bugs/control/k128-sound-nodes-were-emptied.md)
+- [K129: a cold restart stalled for 25 to 44 s (partly mended)](bugs/control/k129-warm-up-in-a-cold-restart.md)
+- [K132: a shard was handed to a node that had not read its log](bugs/control/k132-handed-to-an-unready-node.md)
+- [K138: the wrong side of a cut kept its shards](bugs/control/k138-the-wrong-side-of-a-cut.md)
 - [K144: a trial's zeros stayed in a table's folder](bugs/control/k144-a-trial-was-left-behind.md)
+- [K184: a slow node that is offered over half its capacity keeps its shards (open)](bugs/control/k184-a-slow-node-in-a-busy-cluster.md)
 - [A node that could send nothing took the sound node out with it](bugs/control/mute-peer-outvotes-a-sound-node.md)
 - [N1: Two clusters became one when a node of one took an address of the other](bugs/control/n1-stranger-at-a-reused-address.md)
 - [N2: A node on a copy of the bucket joined the live cluster](bugs/control/n2-copy-joins-the-original.md)
 - [N152: Late heartbeats made a starting node call a sound bucket a copy](bugs/control/n152-late-heartbeats-make-a-copy.md)
 - [N272: Heartbeats that land twice can still make a starting node call a bucket a copy](bugs/control/n272-repeated-heartbeats-make-a-copy.md)
+- [N402: A node that started without the first bucket fell back to level 3](bugs/control/n402-a-spare-record-kept-the-old-level.md)
 - [A node started with a key or a name by which nobody could connect](bugs/control/node-starts-unreachable.md)
 - [Sound shards waited 30 s behind a claim that the store refused](bugs/control/rescue-waits-for-a-refused-claim.md)
 - [After K21's fix, a node that came back to a busy cluster got no shard](bugs/control/returning-node-gets-nothing.md)
@@ -371,6 +396,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [`bucket add` took a prefix inside the cluster's own](bugs/store/bucket-inside-a-bucket.md)
 - [K28: the key of TLS session tickets never changed, and commands mapped their cache at a fixed address](bugs/store/k28-lasting-keys-and-addresses.md)
 - [K110: a store whose put-if-absent fails only while it is degraded (open)](bugs/store/k110-put-if-absent-fails-when-degraded.md)
+- [K152: nodes send the store requests that it denies](bugs/store/k152-denied-requests.md)
 - [A lost `buckets/N` was not named, and `status TABLE` named another table's file](bugs/store/lost-bucket-record-unnamed.md)
 - [N5: a typo in the second bucket's URL was accepted, and served as empty](bugs/store/n5-wrong-second-bucket.md)
 - [N7: a missing `cluster` object was made anew, and tables vanished](bugs/store/n7-missing-cluster-object.md)
@@ -397,13 +423,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Abandoned scans of a silent store held up other scans](bugs/lake/abandoned-scans-keep-their-memory.md)
 - [Adding thousands of columns to partitioned tables ran a node out of memory](bugs/lake/joins-held-swollen-files.md)
-- [K24: a scan with over 64 MiB of unmerged rows could not carry on](bugs/lake/k24-scans-of-many-unmerged-rows.md)
+- [K149, K24: a scan with over 64 MiB of unmerged rows could not carry on](bugs/lake/k24-scans-of-many-unmerged-rows.md)
+- [K123: A busy node's live heap grew all through the soak](bugs/lake/k123-encoders-buffers-only-grew.md)
 - [A snapshot's count of left-out rows overflowed](bugs/lake/left-out-rows-overflow.md)
 - [Widenings of many tables at once had no shared bound on memory](bugs/lake/many-widenings-at-once.md)
 - [N12: after many added columns, maintenance replaced good files with one that could not be read](bugs/lake/n12-unreadable-footer.md)
 - [N40: scans of merged rows ran a node out of memory after many added columns](bugs/lake/n40-scan-after-added-columns.md)
 - [N41: scans of one small, sparse batch ran a node out of memory](bugs/lake/n41-scans-of-sparse-rows.md)
-- [N51: a batch that left out a very wide list was never acknowledged](bugs/lake/n51-wide-lists-that-are-left-out.md)
+- [K125, N51: a batch that left out a very wide list was never acknowledged](bugs/lake/n51-wide-lists-that-are-left-out.md)
 - [N75: A scan that outlived its version was told `no_such_table`](bugs/lake/n75-outlived-scan.md)
 - [N101: widening a column dropped whole files of a table that 0.1 wrote](bugs/lake/n101-widening-dropped-files.md)
 - [N102: replacing a quarter of a million files broke the table](bugs/lake/n102-large-replacement.md)
@@ -427,8 +454,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A job that ran a DuckDB `LIMIT` on a receipt never exited](bugs/readers/duckdb-limit-hangs-the-exit.md)
 - [DuckDB read a Python scan as garbage when a column was widened](bugs/readers/duckdb-misreads-a-widened-scan.md)
 - [K10: stock readers give wrong rows with no error](bugs/readers/k10-stock-readers-wrong-rows.md)
-- [K29: readers missed files in other buckets and at other endpoints](bugs/readers/k29-tables-in-several-places.md)
-- [K30: PyIceberg and Polars failed on legal tables](bugs/readers/k30-stock-readers-fail-loudly.md)
+- [K151, K29: readers missed files in other buckets and at other endpoints](bugs/readers/k29-tables-in-several-places.md)
+- [K150, K30: PyIceberg and Polars failed on legal tables](bugs/readers/k30-stock-readers-fail-loudly.md)
 - [K114 and K164: a timer decided whether a stock reader got right rows](bugs/readers/k114-a-timer-decided.md)
 - [K115: files that 0.2 left without a struct's fields counted as sound](bugs/readers/k115-narrow-files-of-0.2.md)
 - [Four more filters on which stock readers fail](bugs/readers/more-filters-that-readers-refuse.md)
@@ -464,13 +491,13 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A job that closed its client in an exit handler lost rows with exit 0](bugs/clients/close-in-an-exit-handler.md)
 - [Python's `Client.close()` named only the first of several failed streams](bugs/clients/close-names-one-stream.md)
 - [A Java job whose class loader was closed lost its batches and exited 0](bugs/clients/closed-class-loader.md)
-- [Behind a slow proxy, copies of one log write kept each other from finishing](bugs/clients/copies-fill-a-slow-link.md)
+- [K185: behind a slow proxy, copies of one log write kept each other from finishing](bugs/clients/copies-fill-a-slow-link.md)
 - [Python listed every address of an IP network](bugs/clients/endless-iterables.md)
 - [Spark and Flink took other rows for a replay, or never committed](bugs/clients/engines-skip-other-rows.md)
 - [The Java client's exit hook cost rows in programs that had a hook of their own](bugs/clients/exit-hook-fights-the-programs-own.md) (superseded)
 - [`System.exit` in a Java callback hung for 30 s and lost its status](bugs/clients/exit-in-a-callback.md)
 - [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](bugs/clients/exit-status-of-numpy.md)
-- [A failure that only ends a Python thread loses its rows with exit 0 (open)](bugs/clients/failure-ends-a-thread.md)
+- [A failure that only ended a Python thread lost its rows with exit 0 (K112)](bugs/clients/failure-ends-a-thread.md)
 - [A 32-bit float's digits in a decimal depended on the columns beside it](bugs/clients/floats-that-travel-row-by-row.md)
 - [Rows from a generator were stored as they stood after its last row](bugs/clients/generators-read-late.md)
 - [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](bugs/clients/hook-appends-after-a-temporary-file.md) (superseded)
@@ -481,13 +508,16 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K6: Queued batches were dropped without a word when a client or its process ended](bugs/clients/k6-writers-left-open.md)
 - [K11: some values were treated differently by the way in](bugs/clients/k11-values-by-way-in.md)
 - [K103: The Kafka sink skipped records that reused offsets after an unclean leader election](bugs/clients/k103-kafka-unclean-election.md)
+- [K104, X38, X49: A Kafka reset stored no refused record, and JSON with a schema changed values](bugs/clients/k104-kafka-resets-and-declared-json.md)
 - [K106: A Spark query whose checkpoint folder was deleted stored its input again](bugs/clients/k106-spark-deleted-folder.md)
 - [An append to a closed writer in an asynchronous stage was lost with exit 0 (K111)](bugs/clients/k111-refusal-in-a-stage.md)
-- [Exits with 0 that no library can prevent (K112, K113; open)](bugs/clients/k112-k113-losses-that-no-library-sees.md)
+- [Exits with 0, and changed values, that a library may not see (K112, K113, X39, X40, X50; partly open)](bugs/clients/k112-k113-losses-that-no-library-sees.md)
 - [A client ran unwarned in a JVM that can lose a local variable (K117)](bugs/clients/k117-unwarned-jvm.md)
+- [The Java client's threads never ended (K126)](bugs/clients/k126-threads-never-end.md)
 - [K130: a call that a live node lost waited for ever](bugs/clients/k130-a-lost-call-waits-for-ever.md)
 - [A shutdown hook that appended under a callback's lock stalled, and exited 1 (K140)](bugs/clients/k140-hook-under-a-stages-lock.md)
 - [K153: Spark's `once` inside `foreachBatch` used up a table's names](bugs/clients/k153-spark-once-in-epochs.md)
+- [The shaded jars' zstd-jni could clash with a program's own (K155)](bugs/clients/k155-zstd-clash.md)
 - [N14: After a signal interrupted Python's `append`, `flush()` returned early](bugs/clients/n14-flush-after-an-interrupted-append.md)
 - [N23: A pandas Series of dicts stored 12:30 as midnight](bugs/clients/n23-series-of-dicts.md)
 - [N24: With `on_rejected`, a Polars frame with an unknown column was set aside whole](bugs/clients/n24-polars-frame-set-aside-whole.md)
@@ -548,19 +578,29 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N309: Running jobs missed a widening after a drop, and a Flink job of 0.3 failed on the new jar](bugs/clients/n309-engines-widening-and-new-jar.md)
 - [A shell commit ignored a folder under a column's new name (N322)](bugs/clients/n322-folder-newer-than-the-handle.md)
 - [Numbers gained a string column (N324)](bugs/clients/n324-numbers-gain-text.md)
-- [A noted pandas index is still dropped in two cases (N325)](bugs/clients/n325-noted-index-after-a-change.md)
+- [A noted pandas index was dropped after a change to the table (N325)](bugs/clients/n325-noted-index-after-a-change.md)
 - [Reading ahead stored a counter's last value in every row (N326)](bugs/clients/n326-read-ahead-shares-values.md)
 - [The Java client kept the results of finished stages (N327)](bugs/clients/n327-finished-stages-are-kept.md)
 - [A fenced Java writer could still exit 0 (N328)](bugs/clients/n328-fenced-stages-exit-well.md)
 - [A shutdown hook's close returned before earlier callbacks had run (N329)](bugs/clients/n329-hooks-close-overtakes-stages.md)
 - [N331: A handler's `StopIteration` still dropped one row](bugs/clients/n331-generators-do-not-guard-every-jump.md)
 - [N332: A handler's `StopIteration` left parts out of a commit, and cut lists short](bugs/clients/n332-stop-iteration-elsewhere.md)
-- [N336: A Series row whose labels are not all text is set aside cell by cell](bugs/clients/n336-series-with-other-labels.md)
+- [N336: A Series row whose labels are not all text was set aside cell by cell](bugs/clients/n336-series-with-other-labels.md)
 - [N341: A running Kafka task still fills the renamed column after another takes its name](bugs/clients/n341-kafka-name-taken-after-a-rename.md)
 - [N342: A clean election undoes an operator's skip in the Kafka sink](bugs/clients/n342-kafka-clean-election-undoes-a-skip.md)
 - [N343: With `auto.offset.reset=latest`, the Kafka sink skips a remade topic's first records](bugs/clients/n343-kafka-latest-with-a-remade-topic.md)
 - [N344: The Flink sink calls a job's row function twice for one record](bugs/clients/n344-flink-row-function-runs-twice.md)
 - [N345: The Kafka sink refuses nested bytes under both names of a renamed column](bugs/clients/n345-kafka-both-names-with-nested-bytes.md)
+- [N353: The repeat of a stored shell commit was refused](bugs/clients/n353-guard-refuses-a-repeat.md)
+- [A decimal or a large long beside an infinity gained a string column (N354)](bugs/clients/n354-infinity-makes-text.md)
+- [A shutdown hook's close sometimes returned before earlier callbacks had run (N355)](bugs/clients/n355-close-gives-up-on-a-passing-lock.md)
+- [Python refused sound rows that brought a column, if another was required (N381)](bugs/clients/n381-gain-beside-a-required-column.md)
+- [N382: The Kafka sink stored only the first JSON line of a record](bugs/clients/n382-kafka-several-json-lines.md)
+- [N383: The Kafka sink stored JSON's -0.0 as 0.0](bugs/clients/n383-kafka-negative-zero.md)
+- [N385: After a restore, the Kafka sink went on without records that compaction had removed](bugs/clients/n385-kafka-restore-on-a-compacted-topic.md)
+- [N390: Behind a transform, the Kafka sink stored JSON numbers with other digits](bugs/clients/n390-kafka-transforms-change-numbers.md)
+- [N431: Spark's and Flink SQL's text `00501` went into a `long` as 501](bugs/clients/n431-engines-text-loses-its-zeros.md)
+- [Three small faults of the Python client (N441 to N443)](bugs/clients/n441-n443-small-python-faults.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -585,6 +625,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Python would misread lists if a file's columns came in unequal chunks](bugs/clients/unequal-chunks-shift-lists.md)
 - [A wait for the first exception made a job exit 0 without its rows](bugs/clients/wait-hides-a-failed-stream.md)
 - [X7: a Python job that called `exec` lost its queued rows](bugs/clients/x7-exec-dropped-queued-rows.md)
+- [`convert_rows` dropped the nanoseconds of Arrow times (X14)](bugs/clients/x14-conversion-drops-nanoseconds.md)
 
 ### The command line and loading files
 
@@ -626,6 +667,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [pandas' default JSON gained a struct with a field for each row (N229)](bugs/loading/n229-pandas-json-gains-structs.md)
 - [A row whose only values were `{}` got 200 and was not stored (N230)](bugs/loading/n230-empty-object-stores-nothing.md)
 - [A symbolic link hid a gzipped copy (N323)](bugs/loading/n323-link-hides-a-copy.md)
+- [A load said that it kept `00501` as text, and stored 501 (N384)](bugs/loading/n384-false-note-of-text.md)
+- [A commit went ahead without a failed last task's part (N386)](bugs/loading/n386-blank-last-part.md)
+- [An empty file argument loaded the whole working folder (N387)](bugs/loading/n387-empty-path.md)
+- [A CSV file with a header such as `country,2023` had no say in gained columns (N388)](bugs/loading/n388-header-of-years.md)
+- [A numbered copy loaded twice once its folder was gzipped (N389)](bugs/loading/n389-gzipped-numbered-copy.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -652,9 +698,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K14, K15: two failures that never came back](bugs/server/k14-k15-failures-that-never-came-back.md) (superseded in part)
 - [K25: a node kept the schemas of tables that were long gone](bugs/server/k25-slow-leak.md)
 - [K26: idle connections' stream bindings filled a node's heap](bugs/server/k26-bindings-fill-the-heap.md)
-- [K27: a client that pinged held its credit for good, and starved every table](bugs/server/k27-credit-held-by-pings.md)
+- [K121, K27: a client that pinged held its credit for good, and starved every table](bugs/server/k27-credit-held-by-pings.md)
 - [K32: a WebSocket that broke the rules was closed without a word, and text was ignored](bugs/server/k32-websocket-closed-without-a-word.md)
 - [A node that froze between two tries could store a post twice](bugs/server/k105-a-frozen-node-posted-twice.md)
+- [K120: signed URLs and requests outlive their token](bugs/server/k120-signatures-outlive-a-token.md)
+- [K124: a large log, or many connections, ended a small node](bugs/server/k124-memory-that-nothing-bounds.md)
 - [K155: a node took an expired certificate, and half a tokens file](bugs/server/k155-expired-certificates-and-half-written-tokens.md)
 - [A long sweep was reported as stalled](bugs/server/long-sweep-looks-stalled.md)
 - [A bucket that no node could use went unreported](bugs/server/lost-bucket-looks-healthy.md)
@@ -675,10 +723,13 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N247: A bad `tls-ca` file was said to be ignored, but made a node refuse clients](bugs/server/n247-bad-ca-file-refuses-clients.md)
 - [N248: With a `url-life` of over seven days, the store refused every signed URL](bugs/server/n248-long-url-life.md)
 - [An empty Arrow body committed, and replaced rows with none (N321)](bugs/server/n321-empty-arrow-body-commits.md)
-- [N334: A chain with an expired authority is taken up](bugs/server/n334-expired-intermediate.md)
-- [N335: A tokens file that stalls twice admits the beginning of a token](bugs/server/n335-tokens-file-stops-twice.md)
+- [N334: A chain with an expired authority was taken up](bugs/server/n334-expired-intermediate.md)
+- [N335: A tokens file that stalled twice admitted the beginning of a token](bugs/server/n335-tokens-file-stops-twice.md)
+- [N361: A refused replacement decided how the next one's rows were read](bugs/server/n361-a-refused-replacement-was-reused.md)
+- [N365: One post was still stored twice when its copy came late](bugs/server/n365-a-late-copy-outlived-its-key.md)
+- [N483: During an upgrade, a replacement's repeat was told that it was not stored](bugs/server/n483-releases-named-a-part-differently.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
-- [Posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
+- [K148: posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
 - [Small appends could starve a large one for ever](bugs/server/small-asks-starve-a-large-one.md)
 - [`status TABLE` said `healthy` while that table's merge had stalled](bugs/server/stalled-table-is-healthy.md)
@@ -703,11 +754,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A call between shards outlived the history that made it](bugs/repair/calls-between-shards-were-not-fenced.md)
 - [One damaged object stopped `accept-loss`](bugs/repair/damage-stops-accept-loss.md)
 - [K1: an owner acknowledged appends into a bucket that was restored under it](bugs/repair/k1-writes-into-a-restored-bucket.md)
-- [K2: a log that loses its newest objects just as every node dies is served as healthy](bugs/repair/k2-a-loss-that-nothing-shows.md)
+- [K2, K107: a log that loses its newest objects just as every node dies is served as healthy](bugs/repair/k2-a-loss-that-nothing-shows.md)
 - [K3: after `accept-loss`, offsets counted rows that were given up](bugs/repair/k3-offsets-that-count-lost-rows.md)
 - [K4: after `accept-loss` a writer that resumed as told stored rows twice](bugs/repair/k4-rows-that-offsets-forgot.md)
 - [K5: trash that a lost part of a log had filed deleted files in use](bugs/repair/k5-trash-of-a-lost-part.md)
 - [K7: a backup that was copied while nodes ran left every table unreadable, and was called healthy](bugs/repair/k7-torn-backups.md)
+- [K116: A ticket without its origin succeeded without its rows](bugs/repair/k116-ticket-without-origin.md)
 - [A restored table refused true repeats of posts](bugs/repair/k118-repeats-after-a-table-restore.md)
 - [A backup that its logs outran never ended](bugs/repair/k141-a-backup-that-never-ended.md)
 - [`accept-loss` did not replace a damaged old claim](bugs/repair/k143-damaged-old-claim.md)
@@ -749,9 +801,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A restore that was resumed much later made its staged parts expire](bugs/repair/n251-resumed-restore-expired-parts.md)
 - [N284: After `restore --table`, a part can be committed twice](bugs/repair/n284-table-restore-forgets-parts.md)
 - [N311: A backup that was under way deleted the dropped table that was being restored](bugs/repair/n311-backup-under-way-deletes-a-table.md)
-- [N312: After a loss that cut into a table's restore, jobs doubled or skipped their rows](bugs/repair/n312-loss-cuts-into-a-table-restore.md)
+- [N312, N351, N352: After a loss that cut into a table's restore, jobs doubled or skipped their rows](bugs/repair/n312-loss-cuts-into-a-table-restore.md)
 - [N313: A backup that overlapped a table's restore kept its rows without their offsets](bugs/repair/n313-backup-overlaps-a-table-restore.md)
 - [N314: At level 3, a `restore --table` that had to start over refused its own table](bugs/repair/n314-table-restore-at-level-3.md)
+- [N404: After `restore --yes`, the first receipts gave PyIceberg wrong rows](bugs/repair/n404-restored-files-under-later-columns.md)
+- [N491 to N494: Four gaps in the fixes of dropped tables, landmarks and endpoints](bugs/repair/n491-gaps-in-the-new-witnesses.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)
@@ -770,6 +824,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A paused node that woke after a restore or `accept-loss` had live files deleted](bugs/repair/woken-node-files-trash.md)
 - [A woken node stopped a shard whose split a restore had undone](bugs/repair/woken-node-knows-an-undone-split.md)
 - [An owner that woke late said that the store had lost an object](bugs/repair/woken-owner-blames-the-store.md)
+- [X37, N401: A dropped table left the backup with the next run](bugs/repair/x37-dropped-table-leaves-the-backup.md)
+- [X43: A backup could hold a job's output without its input](bugs/repair/x43-output-ahead-of-its-input.md)
 
 ### Speed
 
@@ -784,5 +840,6 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K34 and K36: tests that had been loosened, deleted or skipped](bugs/testing/k34-limits-that-were-loosened.md)
 - [K35: in CI the history check met few faults, and judged neither deletion nor waits](bugs/testing/k35-history-check-in-ci.md)
 - [The history check wanted uploads deleted that the guarantees let stay](bugs/testing/late-uploads-failed-the-history-check.md)
+- [N461: the simulator now and then failed a restore that was rightly refused](bugs/testing/n461-restore-that-changed-backups.md)
 - [One seed of the simulator gave two histories](bugs/testing/one-seed-two-histories.md)
 - [X36: checkpoints from the command line could not trip the alert for slow ones](bugs/testing/x36-short-polls-hid-slow-checkpoints.md)

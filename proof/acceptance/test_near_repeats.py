@@ -4,10 +4,12 @@ import base64
 import json
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 from typing import Any
 from urllib.error import HTTPError
 
-from frail import FrailCluster
+from frail import FrailCluster, StoreRequest
 from harness import LAUNCHER, wait_until
 from releases import FORMAT_3, release
 from repairs import TABLE, Writer, create, post, stop_nodes
@@ -69,7 +71,25 @@ def test_repeats_are_confirmed_across_the_rise_to_level_4(frail: FrailCluster) -
     assert send(frame_of(b"one")) == [None] * 3
     assert send(frame_of(b"three")) == REFUSALS
     with connect(frail) as client:
+        client.rename_column(TABLE, "frame", "packet")
+        assert send(frame_of(b"one")) == [None] * 3
         assert client.scan(TABLE).count() == 3
+
+
+def test_a_replacement_is_repeated_through_a_node_of_the_other_release(frail: FrailCluster) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    frail.start_nodes()
+    frail.run("table", "create", TABLE, "--columns", "day int, amount float")
+    with connect(frail) as client:
+        client.widen_column(TABLE, "amount", "float64")
+    frail.stop_node(0)
+    frail.launcher = LAUNCHER
+    frail.start_node(0)
+    handle = post(frail, f"{TABLE}/transactions/job/open")["handle"]
+    path, row = f"{TABLE}/transactions/job/commit?handle={handle}&replace=day%3D1", b'{"day": 1, "amount": 0.1}'
+    stored = post(frail, path, row)
+
+    assert json.load(urllib.request.urlopen(f"{frail.urls[1]}/v1/tables/{path}", row)) == stored
 
 
 def test_a_refused_replacement_does_not_decide_how_the_next_is_read(frail: FrailCluster) -> None:
@@ -104,6 +124,31 @@ def test_a_repeat_without_rows_does_not_move_the_cursor_back(frail: FrailCluster
 
     assert [reply.get("code") for reply in replies] == [None, None, None, "commit_forgotten"]
     assert post(frail, f"{job.path}/open")["cursor"] == "b"
+
+
+def test_nor_does_one_that_comes_while_the_next_cursor_is_being_logged(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    job, logging, release_it = Writer(frail), Event(), Event()
+
+    def save(cursor: str) -> str | None:
+        return post(frail, f"{job.path}/append?handle={job.handle}&offset=0&sequence=1&cursor={cursor}").get("code")
+
+    def hold(request: StoreRequest) -> None:
+        if b"page-2B" in request.body:
+            logging.set()
+            release_it.wait(5)
+
+    # Java gives these two cursors the same hash code.
+    assert save("page-1a") is None
+    frail.proxy.mischief = hold
+    with ThreadPoolExecutor() as threads:
+        second = threads.submit(save, "page-2B")
+        wait_until(lambda: logging.is_set() or second.done(), "the second cursor to be sent")
+        repeated = save("page-1a")
+        release_it.set()
+
+    assert (second.result(), repeated) == (None, "commit_forgotten")
 
 
 def test_a_recent_batch_is_confirmed_after_a_float_is_widened(frail: FrailCluster) -> None:

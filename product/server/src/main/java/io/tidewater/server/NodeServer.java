@@ -204,22 +204,19 @@ public final class NodeServer implements AutoCloseable {
                 settings.get(Options.METADATA_MEMORY),
                 settings.get(Options.HISTORY));
         lake.holdRecentFiles(settings.get(Options.METADATA_MEMORY));
-        node = new Node(
-                address,
-                protocol,
-                memory,
-                new Environment(
-                                threads.loop(),
-                                threads.background(),
-                                threads.chores(),
-                                listener.afterHandshakes(threads.workers()),
-                                Runtime.getRuntime().availableProcessors(),
-                                store,
-                                peers,
-                                lake,
-                                cache,
-                                RowFormats::decode)
-                        .with(landmarks));
+        var env = new Environment(
+                        threads.loop(),
+                        threads.background(),
+                        threads.chores(),
+                        listener.afterHandshakes(threads.workers()),
+                        Runtime.getRuntime().availableProcessors(),
+                        store,
+                        peers,
+                        lake,
+                        cache,
+                        RowFormats::decode)
+                .with(landmarks);
+        node = new Node(address, protocol, memory, env);
         node.start().join();
 
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
@@ -263,7 +260,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING), store).endpoint());
         endpoints.add(new DeleteApi(client, scans::count).endpoint());
-        endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
+        endpoints.addAll(new TransactionsApi(client, threads.bulk(), env.level()::current).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new NamespacesApi(client).endpoints());
         endpoints.addAll(new CatalogApi(

@@ -1,6 +1,5 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.api.transaction.CommittedState;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
@@ -13,6 +12,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.TableRules;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.transaction.CommittedState;
 import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;

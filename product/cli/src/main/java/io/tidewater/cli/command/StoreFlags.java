@@ -1,9 +1,9 @@
 package io.tidewater.cli.command;
 
-import io.tidewater.core.control.buckets.Endpoints;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.core.control.buckets.ClusterBuckets;
+import io.tidewater.core.control.buckets.Endpoints;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;

@@ -30,6 +30,9 @@ final class KeyExpirer {
 
     private static final int MARGIN_DIVISOR = 5;
 
+    /** Twice what a node lets its own clock add to a post's date. */
+    private static final Duration FURTHEST_AHEAD = Duration.ofHours(2);
+
     private final ShardContext context;
     private final WaryClock clock;
     private final Set<Tablet> tablets = new LinkedHashSet<>();
@@ -48,7 +51,8 @@ final class KeyExpirer {
         String key = sent.cursor();
         long keptMillis = keptMillis(sent);
         // Its copies are judged by the sender's date, which may be ahead.
-        long from = Math.max(clock.now().latestMillis(), sent.offset());
+        long now = clock.now().latestMillis();
+        long from = Math.clamp(sent.offset(), now, now + FURTHEST_AHEAD.toMillis());
         long step = Math.ceilDiv(keptMillis, STEPS);
         return sent.asPost(
                 key == null ? "#" + sent.sequence() + " " + sent.stream() : nameOf(key),

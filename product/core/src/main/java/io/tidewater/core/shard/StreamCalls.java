@@ -39,8 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
 final class StreamCalls {
-    private static final Set<ErrorCode> OTHER_ROWS =
-            Set.of(ErrorCode.OFFSET_OVERLAP, ErrorCode.KEY_REUSED, ErrorCode.COMMIT_CONFLICT);
+    /** What a repeat gets if its digest does not match. A post in an earlier schema gets the last. */
+    private static final Set<ErrorCode> OTHER_ROWS = Set.of(
+            ErrorCode.OFFSET_OVERLAP, ErrorCode.KEY_REUSED, ErrorCode.COMMIT_CONFLICT, ErrorCode.SCHEMA_CONFLICT);
 
     private final ShardContext context;
     private final Lookup lookup;
@@ -280,7 +281,7 @@ final class StreamCalls {
         }
         if (sent.rows() == 0
                 && call.purpose() == null
-                && tablet.streams().mayMoveCursorBack(sent, context.manifest().recentBatches())) {
+                && !tablet.streams().admitsCursor(sent, context.manifest().recentBatches())) {
             reply.succeed(Reply.Failure.of(
                     ErrorCode.COMMIT_FORGOTTEN,
                     "this cursor was saved before, and another has been since with the same offset and sequence, which stays."

@@ -110,6 +110,16 @@ class PostsTest {
     }
 
     @Test
+    void aDateFarInTheFutureDoesNotKeepAKeyForEver() {
+        postersClockError = Duration.ofDays(3650);
+        postNewRow("key");
+
+        assertThat(story.tablet(0).keys().entries().getFirst().untilMillis())
+                .isLessThan(
+                        story.client.host().wallMillis() + Duration.ofHours(3).toMillis());
+    }
+
+    @Test
     void onlyTheFirstPostLooksItsTableUp() {
         postNewRow("first");
         var calls = new ArrayList<Call<?>>();

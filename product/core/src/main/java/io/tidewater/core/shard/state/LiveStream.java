@@ -34,6 +34,12 @@ final class LiveStream {
     /** Its present writer has stored no row below this offset. A snapshot does not keep it. */
     long openedAt;
 
+    /** Of the batches without rows, which may still be on its way to the log. */
+    @Nullable
+    Cursor lastAdmitted;
+
+    record Cursor(Place place, @Nullable String text) {}
+
     LiveStream(StreamEntry saved) {
         name = saved.name();
         writer = saved.writer();

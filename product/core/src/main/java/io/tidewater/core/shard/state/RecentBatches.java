@@ -67,6 +67,11 @@ public final class RecentBatches {
         SavedDigest digest = batch.digest();
         long rows = digest == null ? BatchDigest.chain(batch.token(), batch.sequence()) : digest.all();
         long place = BatchDigest.chain(startOf(stream, batch.offset()), batch.rows());
-        return BatchDigest.chain(BatchDigest.chain(place, rows), Objects.hashCode(batch.cursor()));
+        String cursor = batch.cursor();
+        // Only the cursor tells batches without rows apart, and hash codes of like texts often agree.
+        long saved = cursor == null || digest != null
+                ? Objects.hashCode(cursor)
+                : cursor.chars().asLongStream().reduce(0, BatchDigest::chain);
+        return BatchDigest.chain(BatchDigest.chain(place, rows), saved);
     }
 }

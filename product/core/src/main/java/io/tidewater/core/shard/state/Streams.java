@@ -270,14 +270,23 @@ public final class Streams {
         return offset == 0 ? stream.entry().firstRow() : recent.rowAt(stream, offset);
     }
 
-    /** Whether a client's batch without rows has been stored, and another with the same offset and sequence has replaced its cursor. */
-    public boolean mayMoveCursorBack(LogRecord.Append sent, RecentBatches recent) {
+    /** Notes a client's batch without rows, unless it has been stored and another with its offset and sequence has followed it. */
+    public boolean admitsCursor(LogRecord.Append sent, RecentBatches recent) {
         LiveStream stream = appendedTo(sent.stream());
-        return stream != null
-                && stream.savedAt().equals(new Place(sent.offset(), sent.sequence()))
-                && !hasCursorOf(sent, stream.entry())
-                && stream.token() == counterOf(sent.stream(), sent.token())
-                && recent.include(stream, sent.withToken(stream.token()));
+        if (stream == null || sent.cursor() == null || stream.token() != counterOf(sent.stream(), sent.token())) {
+            return true;
+        }
+        var own = new LiveStream.Cursor(new Place(sent.offset(), sent.sequence()), sent.cursor());
+        var newest = Objects.requireNonNullElse(
+                stream.lastAdmitted,
+                new LiveStream.Cursor(stream.savedAt(), stream.entry().cursor()));
+        if (newest.place().equals(own.place())
+                && !newest.equals(own)
+                && recent.include(stream, sent.withToken(stream.token()))) {
+            return false;
+        }
+        stream.lastAdmitted = own;
+        return true;
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
