@@ -11,7 +11,7 @@ Waits cannot tell the two apart, since near its capacity a node is either prompt
 ## The rule
 
 `Arrears` follows each shard's rows a second, which 0.3.0 reports too. While over a twentieth of the other nodes have lacked room in the last 10 s, a late node keeps its shards
-until its rows are 2.4 s behind their usual rate. Several nodes that turn late together and keep pace count as lacking room, for 10 s. A lone late node among prompt ones is emptied as before.
+until its rows are 2.4 s behind their usual rate. Late nodes that keep pace count as lacking room, and so does a node that has just been given a shard. A lone late node among prompt ones is emptied as before.
 
 It replaces the amnesty that lasted twice as long as a shared trouble, up to a minute. A fixed 7.2 s is left of that, in which the figures still show the trouble.
 Two tests bound it: one wants a stuck node spared 8 s after the others recover, and one wants it relieved within 10 s.
@@ -29,6 +29,9 @@ Seed 1, one run each. A cell gives seconds until back to normal; takeovers. The 
 
 **A first version failed.** It left every outlier out when it counted the nodes without room. Three of six were late together while their jobs connected, and two were emptied.
 The second and third rows then took 73 and 65 s.
+
+**So did a second, on one seed in five.** It took outliers for broken once they had been late for 10 s, and emptied two just as two others died. That cluster never recovered.
+The table is of that version. Without the clause, and with fresh takers counted, the second row took 55, 38, 54 and 62 s on seeds 1, 3, 6 and 7, and nobody was emptied.
 
 ## On real nodes
 

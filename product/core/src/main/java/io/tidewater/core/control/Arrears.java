@@ -25,11 +25,9 @@ final class Arrears {
         Map<Tenure, Double> usualRows = Map.of();
         long behindNanos;
         long crampedUntilNanos;
-        long hadRoomNanos;
 
         Account(long now) {
             crampedUntilNanos = now;
-            hadRoomNanos = now;
         }
     }
 
@@ -64,19 +62,19 @@ final class Arrears {
             Account account = accounts.getOrDefault(node.address(), new Account(now));
             next.put(node.address(), account);
             boolean hasRoom = outliers.hasRoom(node);
+            int shardsBefore = account.usualRows.size();
             long lost = notePace(account, node, now - reviewedNanos, hasRoom ? timing.isolation() : timing.usualPace());
             account.behindNanos = hasRoom || mostAreBehind ? 0 : Math.max(0, account.behindNanos + lost);
             if (account.behindNanos >= timing.arrears().toNanos()) {
                 inArrears.add(node.address());
             }
-            if (hasRoom) {
-                account.hadRoomNanos = now;
-            } else {
+            // The waits of a node that has just been given a shard do not show its new load yet.
+            if (!hasRoom || account.usualRows.size() > shardsBefore) {
                 account.crampedUntilNanos = now + lately;
             }
             // Several nodes that turn late together, and keep pace, are the first of a full cluster.
             boolean broken = outliers.isOutlier(node)
-                    && (account.behindNanos > timing.tick().toNanos() || now - account.hadRoomNanos > lately);
+                    && account.behindNanos > timing.tick().toNanos();
             if (now - account.crampedUntilNanos < 0 && !broken && !survey.map().setsAside(node)) {
                 cramped.add(node.address());
             }
