@@ -41,10 +41,11 @@ Six small nodes on three cores, with a sixteenth of the tables read back, all co
 | scenario | build | appends in the trouble | burst | back in |
 | --- | --- | --- | --- | --- |
 | `node-crawls` | after | 3.3 for its tables, all served | 6.9 | 0 |
-| `kill-third --rate 1.4` | before | 1.8; 1.7 | 8.3; 6.1 | 0; 0 |
-| | after | 4.5; 3.7 | 11.5; 16.9 | 11; 3 |
+| `kill-third --rate 1.4` | before | 1.8; 1.7; 4.0 | 8.3; 6.1; 11.7 | 0; 0; 0 |
+| | after | 4.5; 3.7; 4.1; 3.2 | 11.5; 16.9; 11.7; 10.5 | 11; 3; 0; 0 |
 
-The last row is worse, though no live node's shard moved in those seconds. The cause is not known.
+**In the first two pairs the new build was worse,** though no live node's shard moved in those seconds. The last three runs, on a more crowded machine, were alike. So a regression is neither shown nor ruled out.
+All real runs were of the second version.
 
 ## What was not deleted
 
