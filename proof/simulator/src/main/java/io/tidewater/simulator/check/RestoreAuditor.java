@@ -156,9 +156,12 @@ public final class RestoreAuditor {
 
     /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */
     private void checkStream(@Nullable StreamState stream, List<Batch> sent, BitSet held, long began) {
-        if (stream != null
-                && stream.epoch() == Long.MAX_VALUE
-                && !ledger.losses().isSound(sent.getFirst().session.table, stream.name())) {
+        // A loss stops a stream whose offset no longer fits, or forgets it and stops a stand-in.
+        if ((stream == null || stream.epoch() == Long.MAX_VALUE)
+                && !ledger.losses()
+                        .isSound(
+                                sent.getFirst().session.table,
+                                sent.getFirst().session.opened.name())) {
             world.coverage().count("a stopped stream was restored");
             return;
         }
