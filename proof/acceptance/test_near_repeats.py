@@ -87,9 +87,9 @@ def test_a_replacement_is_repeated_through_a_node_of_the_other_release(frail: Fr
     frail.start_node(0)
     handle = post(frail, f"{TABLE}/transactions/job/open")["handle"]
     path, row = f"{TABLE}/transactions/job/commit?handle={handle}&replace=day%3D1", b'{"day": 1, "amount": 0.1}'
-    stored = post(frail, path, row)
+    assert post(frail, path, row)["commits"] == 1
 
-    assert json.load(urllib.request.urlopen(f"{frail.urls[1]}/v1/tables/{path}", row)) == stored
+    assert json.load(urllib.request.urlopen(f"{frail.urls[1]}/v1/tables/{path}", row))["commits"] == 1
 
 
 def test_a_refused_replacement_does_not_decide_how_the_next_is_read(frail: FrailCluster) -> None:

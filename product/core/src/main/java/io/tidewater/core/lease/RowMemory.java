@@ -21,6 +21,9 @@ public interface RowMemory {
     /** Reports the bucket that the shard's log and packs go to now. */
     void liesIn(int bucket);
 
+    /** Where to count rows that go straight to files in this bucket, and so stay for as long as that is down. */
+    RowMemory boundFor(int bucket);
+
     /** Reports the memory of the records that are on their way into the log. */
     void queued(long bytes);
 

@@ -72,6 +72,7 @@ final class Backlog {
     private final Duration logStall;
     private final List<Lease> leases = new ArrayList<>();
 
+    private final Map<Integer, Lease> forFiles = new HashMap<>();
     /** Of the tables that have several tablets. */
     private final Map<TableName, Long> unmergedByTable = new HashMap<>();
 
@@ -99,7 +100,8 @@ final class Backlog {
     }
 
     RowMemory leaseTo(ShardId shard) {
-        var lease = new Lease(Keys.logOf(shard));
+        String log = Keys.logOf(shard);
+        var lease = new Lease(log, store.buckets().numberOf(log).orElseThrow());
         leases.add(lease);
         return lease;
     }
@@ -183,14 +185,23 @@ final class Backlog {
         private long othersHold;
         private long surveyDueNanos = loop.nanoTime();
 
-        Lease(String log) {
+        Lease(String log, int bucket) {
             this.log = log;
-            this.bucket = store.buckets().numberOf(log).orElseThrow();
+            this.bucket = bucket;
         }
 
         @Override
         public void liesIn(int number) {
             bucket = number;
+        }
+
+        @Override
+        public RowMemory boundFor(int number) {
+            return forFiles.computeIfAbsent(number, _ -> {
+                var lease = new Lease("the table's files", number);
+                leases.add(lease);
+                return lease;
+            });
         }
 
         @Override

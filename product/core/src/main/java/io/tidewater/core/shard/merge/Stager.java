@@ -8,6 +8,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.lease.Leases;
+import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
@@ -22,6 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 
 /**
  * Makes each batch of a part into data files, on the workers that passes use, and logs it as staged. The rows are held only
@@ -71,11 +75,21 @@ public final class Stager {
         }
         var staging = new Staging(batch, home);
         long bytes = staging.bytes();
+        RowMemory memory = leases.rows();
+        if (staging.bucket != Workers.Job.ANY_BUCKET && staging.bucket != context.bucket()) {
+            // It was let in by the room that the log's bucket has.
+            memory = memory.boundFor(staging.bucket);
+            String lack = memory.lackOfMemory();
+            if (lack != null) {
+                return Futures.failed(new TidewaterException(ErrorCode.BUSY, lack));
+            }
+        }
+        LongConsumer count = memory::countWaiting;
         underWay.put(place, staging);
-        leases.rows().countWaiting(bytes);
+        count.accept(bytes);
         staging.outcome.whenComplete((_, _) -> {
             underWay.remove(place);
-            leases.rows().countWaiting(-bytes);
+            count.accept(-bytes);
             onStaged.accept(home);
         });
         leases.workers().enqueue(staging, context.dueNow(home.ref().table()));
