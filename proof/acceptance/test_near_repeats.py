@@ -126,6 +126,17 @@ def test_a_repeat_without_rows_does_not_move_the_cursor_back(frail: FrailCluster
     assert post(frail, f"{job.path}/open")["cursor"] == "b"
 
 
+def test_nor_do_repeats_of_several_in_their_order(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    job = Writer(frail)
+
+    for offset, cursor, rows in [(0, "z", b""), (0, "row", b'{"note": "x"}'), (1, "a", b""), (1, "b", b"")] * 2:
+        post(frail, f"{job.path}/append?handle={job.handle}&offset={offset}&sequence=1&cursor={cursor}", rows)
+
+    assert post(frail, f"{job.path}/open")["cursor"] == "b"
+
+
 def test_nor_does_one_that_comes_while_the_next_cursor_is_being_logged(frail: FrailCluster) -> None:
     frail.start_nodes()
     create(frail)

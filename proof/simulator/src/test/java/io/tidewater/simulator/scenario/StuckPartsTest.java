@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.format.TableFolders;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.world.Fate;
@@ -18,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class StuckPartsTest {
     @AutoClose
-    private final Story story = new Story(Story.hasty().shards(1).shardsPerNode(0).memoryBytes(2_000), 1);
+    private final Story story =
+            new Story(Story.hasty().shards(1).shardsPerNode(0).memoryBytes(2_000), 1);
 
     @Test
     void partsThatWaitForADeadBucketLeaveRoomForOtherTables() {
@@ -27,10 +27,14 @@ class StuckPartsTest {
         int sound = bucketOf(story.manifest().folder().log());
         Map<Boolean, List<TableDefinition>> isSound = IntStream.range(0, 60)
                 .mapToObj(n -> story.await(story.client.createTable(new TableName("shop", "t" + n), 1)))
-                .collect(Collectors.partitioningBy(table -> bucketOf(
-                                story.manifest().named(table.name(), 0).home().base().metadataKey())
+                .collect(Collectors.partitioningBy(table -> bucketOf(story.manifest()
+                                .named(table.name(), 0)
+                                .home()
+                                .base()
+                                .metadataKey())
                         == sound));
-        Client.Writer writer = story.await(story.client.open(isSound.get(true).getFirst().name(), "job"));
+        Client.Writer writer =
+                story.await(story.client.open(isSound.get(true).getFirst().name(), "job"));
         List<Holder> jobs = isSound.get(false).stream()
                 .map(table -> story.await(Holder.open(story.cluster, story.newClient(), table.name(), "job")))
                 .toList();

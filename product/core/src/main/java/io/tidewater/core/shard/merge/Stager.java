@@ -1,5 +1,7 @@
 package io.tidewater.core.shard.merge;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
@@ -24,8 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 
 /**
  * Makes each batch of a part into data files, on the workers that passes use, and logs it as staged. The rows are held only

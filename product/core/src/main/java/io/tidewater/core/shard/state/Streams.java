@@ -277,9 +277,10 @@ public final class Streams {
             return true;
         }
         var own = new LiveStream.Cursor(new Place(sent.offset(), sent.sequence()), sent.cursor());
-        var newest = Objects.requireNonNullElse(
-                stream.lastAdmitted,
-                new LiveStream.Cursor(stream.savedAt(), stream.entry().cursor()));
+        LiveStream.Cursor admitted = stream.lastAdmitted;
+        var newest = admitted != null && admitted.place().equals(own.place())
+                ? admitted
+                : new LiveStream.Cursor(stream.savedAt(), stream.entry().cursor());
         if (newest.place().equals(own.place())
                 && !newest.equals(own)
                 && recent.include(stream, sent.withToken(stream.token()))) {
