@@ -294,7 +294,8 @@ class RemovalTest {
         Replacements all = replacements;
 
         assertThatThrownBy(() -> all.requireNoneAfter(1, table.definition))
-                .hasMessageContainingAll("`id = 100`", "no longer kept");
+                .hasMessageContainingAll("`id = 100`", "no longer kept")
+                .hasMessageEndingWith("read the table afresh");
         assertThatThrownBy(() -> all.requireNoneAfter(98, table.definition))
                 .hasMessageContaining("where `id = 99`, and where `id = 100`. ");
         all.requireNoneAfter(100, table.definition);

@@ -148,6 +148,10 @@ public final class ScanCommand extends ClientAction {
 
     /** A second checkpoint could hold a replacement that the refusal does not name, so the next scan must take none. */
     private TidewaterException withWayOn(TidewaterException replaced, Receipt receipt) {
+        // The node offers that scan only if it can name every replacement.
+        if (!String.valueOf(replaced.getMessage()).endsWith("include_replacements")) {
+            return replaced;
+        }
         var words = new ArrayList<Object>(List.of("scan", PinnedName.of(receipt), "--include-replacements"));
         Stream.of(
                         InputFlags.flag("--count", count),

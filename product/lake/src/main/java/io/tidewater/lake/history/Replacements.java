@@ -106,8 +106,9 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
                     ErrorCode.ROWS_REPLACED,
                     "since that position, commits have replaced the rows of " + table.name() + " where "
                             + String.join(", and where ", filters)
-                            + (incomplete ? ", and others whose filters are no longer kept" : "")
-                            + ". Discard what you had of those rows. Their successors are in a scan of this same receipt with include_replacements");
+                            + (incomplete
+                                    ? ", and others whose filters are no longer kept. Discard all that you had, and read the table afresh"
+                                    : ". Discard what you had of those rows. Their successors are in a scan of this same receipt with include_replacements"));
         }
     }
 }
