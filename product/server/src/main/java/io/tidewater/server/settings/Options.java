@@ -79,7 +79,7 @@ public final class Options {
             "request-memory",
             Kind.SIZE,
             "",
-            "Memory for unanswered calls, of which one table gets half at most. Small appends and relayed ones each have a further budget of this size. Unset, a 32nd of the heap.");
+            "Memory for unanswered calls, of which a token gets half at most for one table. Small appends and relayed ones each have a further budget of this size. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,
