@@ -1,14 +1,21 @@
 """A backup outlasts a mistaken drop, and holds the input of every job whose output it holds."""
 
 import json
+import subprocess
+
+import pytest
 
 from frail import FrailCluster, StoreRequest
-from harness import PATIENCE_S
+from harness import CLEAN_ENV, PATIENCE_S
 from releases import FORMAT_3, release
 from repairs import TABLE, Writer, create, notes
-from test_backup import NEW, VAULT, connect, keys, refusal, serve
+from test_backup import NEW, VAULT, connect, keys, on_key, refusal, serve
 from test_stopped_table_restores import MONDAY, back_up_monday, paused_at, reads_rows, restore
 from test_stopped_table_restores import TABLE as ORDERS
+
+
+def index_of(frail: FrailCluster) -> list[str]:
+    return sorted(keys(frail, f"{VAULT.removeprefix('s3://lake/')}/index/"))
 
 
 def test_a_dropped_table_stays_in_the_backup_until_its_time_is_up(frail: FrailCluster) -> None:
@@ -64,8 +71,37 @@ def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailClus
             out.commit(client.checkpoint(TABLE).position)
 
     backed_up = json.loads(backup.communicate(timeout=PATIENCE_S)[0])
+    # Release 0.3 does not read the notes, which come last.
+    on_key(frail, "DELETE", index_of(frail)[-1])
     restored = frail.json("restore", "--from", VAULT, "--store", NEW)
     assert not restored.get("cursors_ahead")
     assert [(report["tables"], report["rows"]) for report in (backed_up, restored)] == [(2, 2), (2, 2)]
     serve(frail, NEW)
     assert notes(frail) == ["early", "late"]
+
+
+def back_up_a_drop(frail: FrailCluster) -> None:
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    frail.run("backup", "--to", VAULT)
+    frail.run("table", "drop", TABLE, "--yes")
+    frail.run("backup", "--to", VAULT)
+
+
+def test_the_last_release_uses_a_backup_of_its_own_cluster_after_a_drop(frail: FrailCluster) -> None:
+    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    back_up_a_drop(frail)
+
+    for words in (["restore", "--from", VAULT, "--store", NEW], ["backup", "--to", VAULT]):
+        subprocess.run([frail.launcher, *words], env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
+
+
+@pytest.mark.parametrize("place", [-2, -1], ids=["part", "notes"])
+def test_a_backup_does_not_give_up_dropped_tables_whose_index_is_lost(frail: FrailCluster, place: int) -> None:
+    back_up_a_drop(frail)
+
+    on_key(frail, "DELETE", index_of(frail)[place])
+
+    assert "lists dropped tables" in refusal(frail, "backup", "--to", VAULT)
+    frail.run("backup", "--to", VAULT, "--keep-dropped", "0s")

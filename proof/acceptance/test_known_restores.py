@@ -1,17 +1,19 @@
 """What the guarantees assume away: a store that loses confirmed writes, and every trace of them."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
 
 from frail import FrailCluster
-from harness import CLEAN_ENV, PATIENCE_S
+from harness import PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks, shards_of, stop_nodes
 from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
+from test_witnesses import lose_a_row_without_trace
 
 
 @known("K107: on empty disks, nothing shows a loss since the last heartbeat")
@@ -76,19 +78,22 @@ def test_a_backup_needs_no_more_memory_for_a_table_that_is_spread_over_many_shar
     assert backup.returncode == 0, errors
 
 
-@known("N493: the list of dropped tables is a field of level 4")
-def test_the_last_release_reads_a_backup_of_its_own_cluster_after_a_drop(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    del frail.urls[1]
-    frail.start_nodes()
-    create(frail)
-    frail.run("backup", "--to", VAULT)
-    frail.run("table", "drop", TABLE, "--yes")
-    frail.run("backup", "--to", VAULT)
+@known("N492: a shard's children do not inherit the mark of a witnessed loss")
+def test_a_split_hides_no_loss_that_a_node_has_reported(frail: FrailCluster) -> None:
+    second = frail.urls[1]
+    lose_a_row_without_trace(frail)
+    witness = (frail.directory / "0").rename(frail.directory / "aside")
+    frail.start_nodes(*NO_PACKS)
+    Writer(frail).append("new")
+    (shard,) = shards_of(frail)
+    frail.urls.append(second)
+    shutil.copytree(witness, frail.directory / "1")
+    frail.nodes.append(frail.launch_node(1))
+    assert frail.nodes[1].wait(PATIENCE_S) != 0
+    assert "has gone on without it" in frail.log()
+    frail.run("shard", "split", shard, "--yes")
+    frail.kill_nodes()
 
-    restore = [frail.launcher, "restore", "--from", VAULT, "--store", NEW]
-    done = subprocess.run(restore, env={**CLEAN_ENV, **frail.env}, capture_output=True, timeout=PATIENCE_S, check=False)
-
+    plan = frail.json("accept-loss", "--dry-run")
     with the_fault():
-        assert b"format version 4" not in done.stderr
-    assert done.returncode == 0
+        assert plan.get("tables") == [TABLE]

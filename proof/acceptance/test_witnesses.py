@@ -164,3 +164,12 @@ def test_a_stopped_cluster_does_not_start_on_one_original_and_one_copy(
     del frail.env["TIDEWATER_ENDPOINT"]
     frail.launch_nodes()
     assert frail.nodes[0].wait(PATIENCE_S) == 1
+
+
+def test_another_route_to_a_bucket_in_use_is_no_copy(frail: FrailCluster) -> None:
+    fill(frail, TWO, [TABLE])
+    usual = frail.env["AWS_ENDPOINT_URL"]
+    other = usual.replace("127.0.0.1", "localhost")
+    assert other != usual
+
+    frail.run("verify", "--endpoint", f"{usual},{other}")

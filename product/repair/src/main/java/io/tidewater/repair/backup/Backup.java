@@ -160,7 +160,7 @@ public final class Backup implements Source.Sink {
         CompletableFuture<?> swept = stock.sweep(cluster).exceptionally(_ -> null);
         // A bucket that was wound back whole shows no sign of it, and the last backup may have the only copy of its
         // rows.
-        return runs.lastFinished()
+        return Index.lastFinished(backup, runs)
                 .thenCompose(last -> {
                     last.ifPresent(
                             earlier -> source.requirePassed(earlier.result().logEnds()));
@@ -182,8 +182,29 @@ public final class Backup implements Source.Sink {
                         // A later run that has finished has deleted the last index.
                         .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
                                 .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure))))
-                .thenCompose(result -> runs.finish(begun, begun.entry().source(), result))
+                .thenCompose(result -> finish(runs, begun, result))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
+    }
+
+    private CompletableFuture<Runs.Run> finish(Runs runs, Runs.Run begun, RunResult result) {
+        RunEntry entry = begun.entry();
+        var notes = new RunEntry(entry.id(), entry.beganAtMillis(), entry.from(), entry.source(), result);
+        CompletableFuture<Void> noted = result.equals(result.withoutNotes())
+                ? Futures.done()
+                : shop.upload(backup, IndexPart.keyOfNotes(run), Envelope.BACKUP.write(notes, Levels.NEWEST));
+        List<Integer> outdated =
+                superseded.stream().map(RunResult.Superseded::part).distinct().toList();
+        return noted.thenCompose(_ -> shop.batches().each(outdated, part -> rewrite(new Runs.Run(run, notes), part)))
+                .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
+                        .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure)))
+                .thenCompose(_ -> runs.finish(begun, entry.source(), result.withoutNotes()));
+    }
+
+    /** Leaves out the superseded entries, for a reader that has no notes. */
+    private CompletableFuture<Void> rewrite(Runs.Run noted, int number) {
+        return Index.read(backup, noted, number, shop)
+                .thenApplyAsync(part -> Envelope.BACKUP.write(part, Levels.NEWEST), shop.background())
+                .thenCompose(bytes -> backup.overwrite(IndexPart.keyOf(run, number), bytes));
     }
 
     /** A job's output that was read after its input may hold results of later rows, so that input is read again. */
@@ -211,10 +232,14 @@ public final class Backup implements Source.Sink {
         Set<String> kept = ConcurrentHashMap.newKeySet();
         entries.values().forEach(entry -> kept.add(entry.id));
         Map<String, Integer> gone = stock.formerTablesBut(kept);
-        return shop.batches()
-                .each(
-                        List.copyOf(new TreeSet<>(gone.values())),
-                        part -> keepDropped(last.orElseThrow(), part, beganAtMillis, gone.keySet(), kept))
+        var former = new TreeSet<>(gone.values());
+        last.ifPresent(earlier -> earlier.result().droppedParts().forEach(dropped -> former.add(dropped.part())));
+        return last.map(this::requireNotes)
+                .orElseGet(Futures::done)
+                .thenCompose(_ -> shop.batches()
+                        .each(
+                                List.copyOf(former),
+                                part -> keepDropped(last.orElseThrow(), part, beganAtMillis, gone.keySet(), kept)))
                 .thenCompose(dropped -> requireNoRestoreNeeds(
                                 stock.formerTablesBut(kept).keySet(), source)
                         .thenApply(_ -> new RunResult(
@@ -232,6 +257,26 @@ public final class Backup implements Source.Sink {
                                         .toList())));
     }
 
+    /** Only the notes list the parts that follow those of live tables. */
+    private CompletableFuture<Void> requireNotes(Runs.Run last) {
+        if (keepDropped.isZero() || !last.result().droppedParts().isEmpty()) {
+            return Futures.done();
+        }
+        return backup.find(IndexPart.keyOf(last.number(), last.result().parts()))
+                .thenAccept(further -> {
+                    if (further.isPresent()) {
+                        throw lossOfDropped(IndexPart.keyOfNotes(last.number()));
+                    }
+                });
+    }
+
+    private TidewaterException lossOfDropped(String key) {
+        return new TidewaterException(
+                ErrorCode.CORRUPT,
+                backup.locationOf(key) + " lists dropped tables, and is missing or damaged, so the last backup stays as"
+                        + " it was. Put that object back, or give up the dropped tables with --keep-dropped 0s");
+    }
+
     /** Takes the {@code gone} tables over from one part of the last index, unless their time is up, and adds them to {@code kept}. */
     private CompletableFuture<Optional<RunResult.DroppedPart>> keepDropped(
             Runs.Run last, int number, long nowMillis, Set<String> gone, Set<String> kept) {
@@ -242,7 +287,11 @@ public final class Backup implements Source.Sink {
         if (Math.max(0, nowMillis - dates.missedAtMillis()) >= keepDropped.toMillis()) {
             return Futures.completed(Optional.empty());
         }
-        return Index.read(backup, last, number, shop).thenCompose(all -> {
+        CompletableFuture<IndexPart> read = Index.read(backup, last, number, shop)
+                .exceptionally(failure -> {
+                    throw lossOfDropped(Unreadable.from(failure).key());
+                });
+        return read.thenCompose(all -> {
             IndexPart part = Index.only(
                     all,
                     table -> gone.contains(table.definition().id())

@@ -48,7 +48,7 @@ public final class BackupSource implements Source {
 
     private static CompletableFuture<Source> latest(ObjectStore backup, Workshop shop) {
         var runs = new Runs(backup, Backup.RUNS);
-        return runs.lastFinished()
+        return Index.lastFinished(backup, runs)
                 .thenApply(last -> new BackupSource(
                         backup,
                         shop,
@@ -72,7 +72,7 @@ public final class BackupSource implements Source {
     /** A backup that finishes meanwhile deletes what only this one needed. */
     @Override
     public CompletableFuture<Optional<Source>> successor() {
-        return runs.lastFinished()
+        return Index.lastFinished(backup, runs)
                 .thenApply(last -> last.filter(newest -> newest.number() > run.number())
                         .map(newest -> new BackupSource(backup, shop, runs, newest)));
     }

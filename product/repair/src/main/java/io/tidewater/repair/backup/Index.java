@@ -1,9 +1,11 @@
 package io.tidewater.repair.backup;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
+import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedDefinition;
 import io.tidewater.core.format.record.SavedMerge;
@@ -16,6 +18,7 @@ import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -24,6 +27,25 @@ import java.util.stream.IntStream;
 /** Between tables and their entries in a backup's index. */
 final class Index {
     private Index() {}
+
+    /** With its notes, unless those are lost: the tables that the cluster had can be read without them. */
+    static CompletableFuture<Optional<Runs.Run>> lastFinished(ObjectStore backup, Runs runs) {
+        return runs.lastFinished().thenCompose(last -> {
+            if (last.isEmpty()) {
+                return CompletableFuture.completedFuture(last);
+            }
+            long number = last.get().number();
+            String key = IndexPart.keyOfNotes(number);
+            return backup.find(key).thenApply(found -> {
+                try {
+                    return found.map(bytes -> new Runs.Run(number, Envelope.BACKUP.read(key, bytes, RunEntry.class)))
+                            .or(() -> last);
+                } catch (TidewaterException damaged) {
+                    return last;
+                }
+            });
+        });
+    }
 
     /** Without the entries that are superseded. */
     static CompletableFuture<IndexPart> read(ObjectStore backup, Runs.Run run, int part, Workshop shop) {

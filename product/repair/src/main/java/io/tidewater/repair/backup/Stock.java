@@ -73,7 +73,7 @@ final class Stock {
         return Futures.all(Copy.folders().stream()
                         .map(folder -> backup.list(folder).thenAcceptAsync(stock::noteListed, shop.background()))
                         .toList())
-                .thenCompose(_ -> runs.lastFinished())
+                .thenCompose(_ -> Index.lastFinished(backup, runs))
                 .thenCompose(last -> stock.readIndex(last).thenCompose(_ -> stock.sort(last)))
                 .thenApply(_ -> stock);
     }
@@ -82,7 +82,7 @@ final class Stock {
         keys.forEach(key -> Copy.at(key).filter(copy -> copy.run() < run).ifPresent(listed::add));
     }
 
-    /** A part that is damaged only makes this run copy its tables again. */
+    /** A part that is damaged only makes this run copy its tables again. {@link Backup} sees to dropped ones. */
     private CompletableFuture<?> readIndex(Optional<Runs.Run> last) {
         if (last.isEmpty()) {
             return Futures.done();

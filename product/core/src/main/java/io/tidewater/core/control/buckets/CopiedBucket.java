@@ -7,9 +7,12 @@ import io.tidewater.core.format.HeartbeatCopies;
 import io.tidewater.core.format.Keys;
 import io.tidewater.store.BlockingBucket;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether one of two buckets is a copy, and the other in use. A copy has the original's {@code Identity}. But a
@@ -19,6 +22,7 @@ import java.util.stream.Gatherers;
 final class CopiedBucket {
     private static final int AT_ONCE = 64;
     private static final int LOOKS_PER_PACE = 10;
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
     /** A node that has stored nothing for this many of its paces is not running, and shows nothing. */
     private static final int PACES_WATCHED = 2;
@@ -56,6 +60,10 @@ final class CopiedBucket {
             return other.number() >= reach.beats().size() ? 0 : reach.beats().get(other.number());
         }
 
+        boolean follows(@Nullable Pulse earlier) {
+            return earlier != null && isOfRun(earlier) && status.beat() > earlier.status.beat();
+        }
+
         boolean isOfRun(Pulse other) {
             return status.run().equals(other.status.run());
         }
@@ -89,6 +97,24 @@ final class CopiedBucket {
                 pause(Duration.ofSeconds(1));
             }
         }
+    }
+
+    /** Whether a node of {@code known} is seen to beat in {@code doubted}, which is then the bucket in use, by whatever route. */
+    static boolean seesNodeInBoth(Numbered known, Numbered doubted, Duration patience) {
+        var before = new HashMap<String, Pulse>();
+        for (long look = 0; look <= patience.dividedBy(LOOK_INTERVAL); look++) {
+            List<Optional<Pulse>> beating = doubted.addresses().stream()
+                    .gather(Gatherers.mapConcurrent(AT_ONCE, address -> Map.entry(address, doubted.pulseOf(address))))
+                    .map(read -> read.getValue()
+                            .filter(pulse -> pulse.follows(before.put(read.getKey(), pulse)))
+                            .flatMap(pulse -> known.pulseOf(read.getKey()).filter(pulse::isOfRun)))
+                    .toList();
+            if (beating.stream().anyMatch(Optional::isPresent)) {
+                return true;
+            }
+            pause(LOOK_INTERVAL);
+        }
+        return false;
     }
 
     /** Each reading of {@code doubted} follows that of what it should hold, so a sound bucket is never behind. */

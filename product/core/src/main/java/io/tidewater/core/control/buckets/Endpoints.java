@@ -9,8 +9,10 @@ import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.Bucket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,12 +21,16 @@ import java.util.stream.IntStream;
 
 /**
  * Where the buckets that a cluster began with are reached. A current copy of a bucket has the original's very bytes, so only
- * this tells a mix of the two: some buckets are where nodes have reached them before, and others are not. Methods block.
+ * this tells a mix of the two: some buckets are where nodes have reached them before, and others are not. Another route
+ * to the same bucket looks like that too, but shows the heartbeats of running nodes. Methods block.
  */
 public final class Endpoints {
     private static final int BUCKETS_WITH_RECORDS = 2;
     private static final int DIGITS = 8;
     private static final Duration GRACE = Duration.ofMillis(500);
+
+    /** Long enough for a node that was started at the same time to beat twice. */
+    private static final Duration WATCH = Duration.ofSeconds(15);
 
     private final List<BlockingBucket> buckets;
     private final List<String> hashes;
@@ -49,30 +55,43 @@ public final class Endpoints {
             return;
         }
         // Each by itself, since a bucket that has been moved from keeps the records that it had.
-        ask(number -> buckets.get(number).firstKeys(folderIn(number))).forEach(this::requireUnmixedIn);
+        var watched = new HashSet<Integer>();
+        ask(number -> buckets.get(number).firstKeys(folderIn(number)))
+                .forEach(records -> requireUnmixedIn(records, watched));
     }
 
-    private void requireUnmixedIn(List<String> records) {
+    private void requireUnmixedIn(List<String> records, Set<Integer> watched) {
         List<List<String>> known = records.stream()
                 .map(key -> List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
                 .filter(earlier -> earlier.size() == hashes.size())
                 .toList();
         if (!known.contains(hashes)) {
-            known.forEach(this::requireAllMovedFrom);
+            known.forEach(earlier -> requireNoMixWith(earlier, watched));
         }
     }
 
-    private void requireAllMovedFrom(List<String> earlier) {
-        List<BlockingBucket> moved = IntStream.range(0, hashes.size())
-                .filter(number -> !hashes.get(number).equals(earlier.get(number)))
-                .mapToObj(buckets::get)
+    private void requireNoMixWith(List<String> earlier, Set<Integer> watched) {
+        List<CopiedBucket.Numbered> all = IntStream.range(0, hashes.size())
+                .mapToObj(number -> new CopiedBucket.Numbered(number, buckets.get(number)))
                 .toList();
-        if (moved.size() < buckets.size()) {
-            throw moved.getFirst()
+        List<CopiedBucket.Numbered> unmoved = all.stream()
+                .filter(bucket -> hashes.get(bucket.number()).equals(earlier.get(bucket.number())))
+                .toList();
+        if (!unmoved.isEmpty()) {
+            all.stream()
+                    .filter(bucket -> !unmoved.contains(bucket) && watched.add(bucket.number()))
+                    .forEach(moved -> requireInUse(unmoved.getFirst(), moved));
+        }
+    }
+
+    private static void requireInUse(CopiedBucket.Numbered unmoved, CopiedBucket.Numbered moved) {
+        if (!CopiedBucket.seesNodeInBoth(unmoved, moved, WATCH)) {
+            throw moved.bucket()
                     .unfit(
                             "is a copy, or has moved: nodes have reached it at another endpoint, beside other buckets that are"
-                                    + " still where they were. Give all the originals, or copies of them all. If this is the"
-                                    + " bucket to use, start one node with --bucket-moved=true");
+                                    + " still where they were. Give all the originals, or copies of them all. If this is another"
+                                    + " route to the original, try again while a node runs. If the bucket has moved,"
+                                    + " start one node with --bucket-moved=true");
         }
     }
 

@@ -61,6 +61,11 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs, List<SavedN
         return FOLDER + run + "-" + part;
     }
 
+    /** Of a run's entry in full. That in the log of runs leaves out what release 0.3 cannot read. */
+    public static String keyOfNotes(long run) {
+        return FOLDER + run + "-notes";
+    }
+
     public Stream<Copy> copies() {
         return Stream.concat(
                 packs.stream(),

@@ -40,6 +40,10 @@ public record RunResult(
      */
     public record DroppedPart(int part, long asOfMillis, long missedAtMillis) {}
 
+    public RunResult withoutNotes() {
+        return new RunResult(tables, rows, parts, losses, logEnds, cursorsAhead, null, null);
+    }
+
     public List<DroppedPart> droppedParts() {
         return dropped == null ? List.of() : dropped;
     }
