@@ -8,7 +8,7 @@ import pytest
 from frail import FrailCluster, StoreRequest
 from harness import CLEAN_ENV, PATIENCE_S
 from releases import FORMAT_3, release
-from repairs import TABLE, Writer, create, notes
+from repairs import NO_PACKS, TABLE, Writer, create, notes
 from test_backup import NEW, VAULT, connect, keys, on_key, refusal, serve
 from test_stopped_table_restores import MONDAY, back_up_monday, paused_at, reads_rows, restore
 from test_stopped_table_restores import TABLE as ORDERS
@@ -56,7 +56,7 @@ def test_a_backup_spoils_no_restore_of_a_dropped_table_on_nodes_that_cannot_mark
 
 
 def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailCluster) -> None:
-    frail.start_nodes()
+    frail.start_nodes(*NO_PACKS)
     create(frail)
     create(frail, "--tablets", "2", table="job.output")
     writer = Writer(frail)
@@ -84,6 +84,7 @@ def back_up_a_drop(frail: FrailCluster) -> None:
     del frail.urls[1]
     frail.start_nodes()
     create(frail)
+    Writer(frail).append("row")
     frail.run("backup", "--to", VAULT)
     frail.run("table", "drop", TABLE, "--yes")
     frail.run("backup", "--to", VAULT)
@@ -104,4 +105,5 @@ def test_a_backup_does_not_give_up_dropped_tables_whose_index_is_lost(frail: Fra
     on_key(frail, "DELETE", index_of(frail)[place])
 
     assert "lists dropped tables" in refusal(frail, "backup", "--to", VAULT)
+    assert keys(frail, f"{VAULT.removeprefix('s3://lake/')}/files/")
     frail.run("backup", "--to", VAULT, "--keep-dropped", "0s")

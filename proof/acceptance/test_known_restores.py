@@ -10,7 +10,7 @@ from frail import FrailCluster
 from harness import PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks, shards_of, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks, shards_of
 from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
 from test_witnesses import lose_a_row_without_trace

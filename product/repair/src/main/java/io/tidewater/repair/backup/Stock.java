@@ -97,7 +97,13 @@ final class Stock {
                         IntStream.range(0, parts).boxed().toList(),
                         number -> Index.read(backup, finished, number, shop)
                                 .thenAccept(part -> noteIndexed(number, part))
-                                .exceptionally(this::noteDamaged));
+                                .exceptionally(this::noteDamaged))
+                .thenCompose(_ -> backup.find(IndexPart.keyOf(finished.number(), parts)))
+                .thenAccept(further -> further.ifPresent(_ -> noteLostNotes()));
+    }
+
+    private synchronized void noteLostNotes() {
+        indexIsWhole = false;
     }
 
     private synchronized void noteIndexed(int number, IndexPart part) {

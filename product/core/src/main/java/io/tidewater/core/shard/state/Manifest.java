@@ -22,6 +22,7 @@ import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.log.ClaimHistory;
 import io.tidewater.core.log.LogState;
 import java.util.ArrayList;
 import java.util.Collection;

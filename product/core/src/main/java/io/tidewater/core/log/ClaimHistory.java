@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.state;
+package io.tidewater.core.log;
 
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot.Link;
@@ -19,15 +19,15 @@ public final class ClaimHistory {
         this.links = new ArrayList<>(links);
     }
 
-    List<Link> links() {
+    public List<Link> links() {
         return List.copyOf(links);
     }
 
-    void add(long position, LogRecord.Claim claim, long writtenAtMillis) {
+    public void add(long position, LogRecord.Claim claim, long writtenAtMillis) {
         links.add(new Link(position, hashOf(claim, writtenAtMillis)));
     }
 
-    boolean hasAfter(long position, LogRecord.Claim claim, long writtenAtMillis) {
+    public boolean hasAfter(long position, LogRecord.Claim claim, long writtenAtMillis) {
         int hash = hashOf(claim, writtenAtMillis);
         return links.stream().anyMatch(link -> link.position() > position && link.hash() == hash);
     }
@@ -37,8 +37,7 @@ public final class ClaimHistory {
     }
 
     /** Nothing before the first link: an earlier release leaves the links out of its snapshots. */
-    @Nullable
-    String originAt(long position) {
+    public @Nullable String originAt(long position) {
         return links.reversed().stream()
                 .filter(link -> link.position() <= position)
                 .findFirst()
