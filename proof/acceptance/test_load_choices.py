@@ -16,6 +16,7 @@ import pytest
 
 from conftest import running
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, Cluster, DevCluster
+from known import known, the_fault
 
 NUMBERS = count()
 FIRST, SECOND = date(2026, 9, 1), date(2026, 9, 2)
@@ -398,3 +399,34 @@ def test_a_column_that_is_named_by_a_year_has_a_say_in_its_type(cluster: Cluster
     place("out/b.csv").write_text("{}2023\n{}12345678901234567.89\n".format(*others))
     cluster.run("append", table := gaining(cluster, "id string"), "out")
     assert str(max(cluster.scan(table)["2023"].to_pylist())) == "12345678901234567.89"
+
+
+def test_a_first_row_that_holds_a_columns_name_is_no_header(cluster: Cluster) -> None:
+    place("x.csv").write_text("17,email,ann@x.org\n18,ads,bob@x.org\n")
+    cluster.run("append", table := gaining(cluster, "id long, channel string, email string"), "x.csv", expect=1)
+    assert cluster.scan(table).shape == (0, 3)
+
+
+@pytest.mark.parametrize(("ending", "nothing"), [("csv", b"id\n"), ("jsonl.gz", b""), ("json", b"[]")])
+def test_equal_files_without_rows_are_no_copies(cluster: Cluster, ending: str, nothing: bytes) -> None:
+    save("out/x.csv", 1)
+    for number in (1, 2):
+        place(f"out/x ({number}).{ending}").write_bytes(nothing or gzip.compress(nothing))
+    assert append(cluster, ("out",), "id long", 0)[0] == [(1,)]
+
+
+@known("K113: a pipe ends alike whether its producer has finished or died")
+def test_a_load_fails_if_its_producer_dies_between_rows(cluster: Cluster) -> None:
+    cluster.run("table", "create", table := f"choices.t{next(NUMBERS)}", "--columns", "id long")
+    with subprocess.Popen(["sh", "-c", r"printf 'id\n1\n'; kill -9 $$; echo 2"], stdout=subprocess.PIPE) as producer:
+        load = subprocess.run(
+            [LAUNCHER, "append", table, "-", "--format", "csv"],
+            env={**CLEAN_ENV, **cluster.env},
+            stdin=producer.stdout,
+            timeout=PATIENCE_S,
+            check=False,
+        )
+
+    assert producer.returncode == -9
+    with the_fault():
+        assert load.returncode == 1

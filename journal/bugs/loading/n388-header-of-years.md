@@ -4,6 +4,6 @@ Found by an independent model-run test of the clients. Alone it was refused. Bes
 
 **Cause.** The guess refused a header that looks like values. That error was left for the load to repeat, and the load does not make that check.
 
-**Fix.** A line that names one of the table's columns is a header. A file that names none is shown again once the other files' columns are known.
+**Fix.** A line that names only known columns is a header. Any other file is shown again once the other files' columns are known. Alone it is still refused, since [a looser rule lost rows](n514-first-row-taken-for-a-header.md).
 
 **Test.** `test_a_column_that_is_named_by_a_year_has_a_say_in_its_type` in `test_load_choices.py`, which failed first.

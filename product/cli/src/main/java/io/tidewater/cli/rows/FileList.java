@@ -53,6 +53,10 @@ final class FileList {
     /** One of the names in a path that has so many. */
     private record Place(int depth, int nameCount) {}
 
+    interface Contents {
+        boolean mayHaveRows(Path file) throws IOException;
+    }
+
     private final List<Path> arguments;
     private final Set<Place> placesOfVisibleNames = new HashSet<>();
     private final SortedSet<Path> leftOut = new TreeSet<>();
@@ -69,7 +73,7 @@ final class FileList {
     }
 
     /** A file that is named twice is listed once. {@code notes} hears what was left out for its name. */
-    static List<Path> expand(List<Path> arguments, Consumer<String> notes) throws IOException {
+    static List<Path> expand(List<Path> arguments, Contents contents, Consumer<String> notes) throws IOException {
         if (arguments.size() == 1) {
             refuseIfAllThatAWildcardFound(arguments.getFirst());
         }
@@ -89,12 +93,12 @@ final class FileList {
             notes.accept("names that start with . or _ are left out: " + named(List.copyOf(list.leftOut)));
         }
         List<Path> distinct = Links.withoutAliases(files);
-        refuseStrayCopies(files);
+        refuseStrayCopies(files, contents);
         return distinct;
     }
 
     /** Either may be the newer, so neither is left out. */
-    private static void refuseStrayCopies(List<Path> files) throws IOException {
+    private static void refuseStrayCopies(List<Path> files, Contents contents) throws IOException {
         var byOriginal = new LinkedHashMap<Path, Path>();
         for (Path file : files.stream().sorted().toList()) {
             Path other = file.toFile().length() == 0 ? null : byOriginal.putIfAbsent(without(COPY, file), file);
@@ -111,7 +115,7 @@ final class FileList {
             for (List<Path> alike : withEqual(FIRST_BYTES, series)) {
                 for (List<Path> equal : withEqual(Long.MAX_VALUE, alike)) {
                     for (Path file : equal) {
-                        if (!areOne(file, equal.getFirst())) {
+                        if (!areOne(file, equal.getFirst()) && contents.mayHaveRows(file)) {
                             throw mayBeACopy(file, equal.getFirst());
                         }
                     }

@@ -39,6 +39,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** A file of rows named on the command line. A pipe is copied to disk only if it must be read twice or out of order. */
 public final class Input {
     private static final String STDIN = "-";
+    private static final int MOST_BYTES_WITHOUT_ROWS = 1 << 20;
 
     private final String name;
     private final Optional<FileFormat> streamed;
@@ -96,7 +98,8 @@ public final class Input {
     /** One for each file that these files, folders and globs stand for. */
     static List<Input> allOf(List<Path> files, InputFlags flags, Terminal terminal, Notes notes) throws IOException {
         var inputs = new ArrayList<Input>();
-        List<Path> found = files.isEmpty() ? files : FileList.expand(files, notes);
+        FileList.Contents contents = file -> new Input(file.toString(), true, flags, terminal, notes).mayHaveRows();
+        List<Path> found = files.isEmpty() ? files : FileList.expand(files, contents, notes);
         for (Path file : found) {
             inputs.add(new Input(file.toString(), found.size() > 1 || !found.equals(files), flags, terminal, notes));
         }
@@ -107,6 +110,29 @@ public final class Input {
     private static boolean hasNothing(Path file) throws IOException {
         long size = Files.size(file);
         return size == 0 || (size == 2 && Arrays.equals(Files.readAllBytes(file), new byte[] {'{', '}'}));
+    }
+
+    private boolean mayHaveRows() throws IOException {
+        if (file == null || Files.size(file) > MOST_BYTES_WITHOUT_ROWS) {
+            return true;
+        }
+        if (hasNothing) {
+            return false;
+        }
+        Schema schema;
+        try {
+            schema = ownSchema();
+        } catch (TidewaterException namesNoColumns) {
+            // Any schema will do: a row is then either read or refused.
+            schema = Schema.parse("any string");
+        }
+        try {
+            var found = new AtomicBoolean();
+            read(schema, new Reading(folders.defaultsFor(schema), epochUnit, _ -> {}), 0, _ -> found.set(true));
+            return found.get();
+        } catch (TidewaterException e) {
+            return !(e instanceof EmptyInputException);
+        }
     }
 
     String name() {

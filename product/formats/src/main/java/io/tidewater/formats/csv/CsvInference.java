@@ -32,7 +32,7 @@ public final class CsvInference {
         return new CsvInference(new CsvInput(in, options, notes), options.notation()).infer(notes);
     }
 
-    /** Shows its cells as evidence, to which other inputs may add. A line that names one of the table's columns is a header. */
+    /** Shows its cells as evidence, to which other inputs may add. A line of only the table's columns is a header. */
     public static void show(
             InputStream in, Schema table, CsvOptions options, Consumer<String> notes, NewColumns columns)
             throws IOException {
@@ -40,7 +40,7 @@ public final class CsvInference {
         List<String> names = inference.input.names();
         var known = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         table.names().forEach(name -> known.add(name.strip()));
-        if (names.stream().map(String::strip).anyMatch(known::contains)) {
+        if (names.stream().map(String::strip).allMatch(known::contains)) {
             inference.seeRows();
         } else {
             inference.infer(_ -> {});
