@@ -5,7 +5,7 @@ from uuid import uuid4
 import polars
 import pyarrow as pa
 import pytest
-from conftest import Cluster
+from conftest import Cluster, known
 from test_values import post
 
 from tidewater import Client, TidewaterError
@@ -55,3 +55,26 @@ def test_so_is_a_frame_that_travels_row_by_row(tw: Client, kind: str) -> None:
 
     assert rejected == [(2, True)]
     assert sorted(tw.scan(table).to_arrow()["count"].to_pylist()) == [1, 3]
+
+
+def stored_beside_an_object(tw: Client, kind: pa.DataType, value: object) -> object:
+    table = tw.create_table(f"codes.t{uuid4().hex}", {"id": pa.uuid(), "v": kind}).name
+    tw.gain_columns(table)
+    with tw.stream(table, "job") as stream:
+        stream.append(polars.DataFrame([polars.Series("id", [uuid4()], polars.Object), polars.Series("v", [value])]))
+    return tw.scan(table).to_arrow()["v"][0].as_py()
+
+
+def test_such_a_frame_may_bring_a_field(tw: Client) -> None:
+    value = {"a": 1, "s": "x", "new": 2}
+    assert stored_beside_an_object(tw, pa.struct({"a": pa.int64(), "s": pa.string()}), value) == value
+
+
+def test_its_struct_may_fill_a_map(tw: Client) -> None:
+    assert stored_beside_an_object(tw, pa.map_(pa.string(), pa.int64()), {"a": "1"}) == [("a", 1)]
+
+
+@known("N511: a struct that Arrow's rules refuse whole is judged only as a dict")
+def test_a_struct_that_fills_a_map_keeps_its_zeros(tw: Client) -> None:
+    with pytest.raises(TidewaterError, match="leading zeros"):
+        stored_beside_an_object(tw, pa.map_(pa.string(), pa.int64()), {"a": "007"})

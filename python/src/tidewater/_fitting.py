@@ -244,7 +244,12 @@ class Fitter:
         for name, column in typed.items() if declared else ():
             if (field := numbers.get(name.strip().lower())) and (text := _frames.readable_text(column)) is not None:
                 alone = Fitter(pa.schema([field]), self._convert, self._on_rejected)
-                alone._from_arrow(pa.table([text], [field.name]), refused, declared=True)
+                try:
+                    alone._from_arrow(pa.table([text], [field.name]), refused, declared=True)
+                except TidewaterError as refusal:
+                    # Whatever else is wrong, the rows are judged for it, and they may bring fields or fill a map.
+                    if refusal.code is not ErrorCode.BAD_ROWS or "leading zeros" in refusal.message:
+                        raise
         rows = self._with_singles(rows, {name: column.type for name, column in typed.items()})
         parts = self._from_dicts([None if at in refused else row for at, row in enumerate(rows)], rejected)
         rejected |= refused
