@@ -16,8 +16,8 @@ An independent model-run reading of the journal and the manual listed these. No 
 | --- | --- |
 | `Runtime.halt`, or an `_exit` that was kept in an object | No code runs after either. Only an `append` that always waited would help. `test_known_exits.py` has the second |
 | A Java error lies in the job's own thread, executor or future | It was thrown in the job's code. Java's errors do not record where they were caught, so Python's way is closed, and a `FutureTask` tells nobody whether it was read. A handler for bare threads alone was not tried. `RefusedStagesTest` has the executor's case |
-| A pipe's producer dies between two rows | The reader gets the same bytes and the same end as from a shorter input. Only the shell is given the producer's status |
-| Java's time objects are cut to microseconds | The manual of 0.3.0 promises it, and a refusal would fail nearly every `Instant.now()` on Linux. Nothing in an `Instant` says whether its digits were meant. Sparing only times near the present would refuse the same rows when they are replayed |
+| A pipe's producer dies between two rows | The reader gets the same bytes and the same end as from a shorter input. Only the shell is given the producer's status. `test_load_choices.py` shows it |
+| Java's time objects are cut to microseconds | The manual of 0.3.0 promises it, and a refusal would fail nearly every `Instant.now()` on Linux. Nothing in an `Instant` says whether its digits were meant. Sparing only times near the present would refuse the same rows when they are replayed. `KnownTimesTest` shows it |
 | Clients of 0.2 round a widened float | They send a float, which a node cannot tell from a true one |
 
 ## Not silent, or no loss
