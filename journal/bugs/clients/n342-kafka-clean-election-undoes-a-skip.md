@@ -12,4 +12,4 @@ Refilling one restored table undid skips in the others in the same way. So commi
 
 **Tests.** In `SinkTest`, `aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone` and `refillingOneTableUndoesNoSkipInAnother` failed before.
 
-A table that is restored to before a skip gets its own skipped records, since the backup knows nothing of the skip.
+A table that is restored to before a skip still got its own skipped records. That is [N505](n505-kafka-restore-undoes-a-skip.md).

@@ -3,10 +3,12 @@ package io.tidewater.kafka;
 import io.tidewater.api.rows.BadRowException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.connect.data.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * value of another kind as zero, false or null, and replaces a null by its field's default.
  */
 final class DeclaredJson {
-    private boolean replacedNull;
+    /** The names of the fields that have a default, and are null in the record's bytes. */
+    private final Set<String> nullFields = new HashSet<>();
+
+    /** One of those is still null, so the converter replaces none. */
+    private boolean keptNull;
 
     private DeclaredJson() {}
 
@@ -23,8 +29,9 @@ final class DeclaredJson {
     static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, boolean restoresNulls) {
         var json = new DeclaredJson();
         json.check(envelope.get("schema"), envelope.get("payload"));
-        if (json.replacedNull && restoresNulls) {
-            return withNulls(schema, values, envelope.get("payload"));
+        if (!json.nullFields.isEmpty() && restoresNulls) {
+            json.keptNull = json.hasKeptNull(schema, values);
+            return json.withNulls(schema, values, envelope.get("payload"));
         }
         return values;
     }
@@ -34,7 +41,9 @@ final class DeclaredJson {
             return;
         }
         if (value == null) {
-            replacedNull |= schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"));
+            if (schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"))) {
+                nullFields.add(String.valueOf(schema.get("field")));
+            }
             return;
         }
         String type = String.valueOf(schema.get("type"));
@@ -88,7 +97,18 @@ final class DeclaredJson {
         };
     }
 
-    private static Map<?, ?> withNulls(Schema schema, Map<?, ?> members, @Nullable Object original) {
+    private boolean hasKeptNull(Schema schema, @Nullable Object value) {
+        if (value instanceof Map<?, ?> members && schema.type() == Schema.Type.STRUCT) {
+            return schema.fields().stream()
+                    .anyMatch(field -> members.get(field.name()) == null
+                            ? field.schema().defaultValue() != null && nullFields.contains(field.name())
+                            : hasKeptNull(field.schema(), members.get(field.name())));
+        }
+        return value instanceof List<?> elements
+                && elements.stream().anyMatch(element -> hasKeptNull(schema.valueSchema(), element));
+    }
+
+    private Map<?, ?> withNulls(Schema schema, Map<?, ?> members, @Nullable Object original) {
         Map<?, ?> originals = original instanceof Map<?, ?> map ? map : new LinkedHashMap<>();
         var restored = new LinkedHashMap<@Nullable Object, @Nullable Object>();
         members.forEach((name, value) -> {
@@ -104,16 +124,16 @@ final class DeclaredJson {
         return restored;
     }
 
-    private static @Nullable Object orNull(
-            Schema schema, @Nullable Object value, boolean found, @Nullable Object original) {
+    private @Nullable Object orNull(Schema schema, @Nullable Object value, boolean found, @Nullable Object original) {
         if (value != null
                 && schema.isOptional()
                 && Objects.deepEquals(value, ConnectTypes.valueOf(schema, schema.defaultValue()))) {
-            if (!found) {
+            if (!found && !keptNull) {
                 throw new BadRowException(
-                        "this default may stand for a null. Set " + SinkSettings.REPLACE_NULL + " to false");
+                        "this default may stand for a null. In the connector, name value.converter and set "
+                                + SinkSettings.REPLACE_NULL + " to false");
             }
-            return original == null ? null : value;
+            return found && original == null ? null : value;
         } else if (value instanceof Map<?, ?> members) {
             return withNulls(schema, members, original);
         } else if (value instanceof List<?> elements) {

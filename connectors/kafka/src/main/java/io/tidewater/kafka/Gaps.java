@@ -39,6 +39,13 @@ final class Gaps {
         return incomplete;
     }
 
+    /** How many offsets they cover. */
+    long size() {
+        return ends.entrySet().stream()
+                .mapToLong(gap -> gap.getValue() - gap.getKey())
+                .sum();
+    }
+
     boolean contains(long offset) {
         Map.Entry<Long, Long> gap = ends.floorEntry(offset);
         return gap != null && offset < gap.getValue();

@@ -25,12 +25,19 @@ final class Ledger {
         END
     }
 
+    /** Gaps are filled without moving the cursor. At most {@code left} offsets were in gaps when it last stood {@code at} this. */
+    record Refill(Cursor at, long left) {}
+
     /** At most 19 characters each, where brokers allow a commit 4,096. */
     private static final int MOST_WRITTEN_TABLES = 200;
+
+    /** Leaves room for the rest of a commit. */
+    private static final int MOST_CHARACTERS = 3_900;
 
     private static final int RADIX = Character.MAX_RADIX;
 
     private final Map<String, Long> offsets = new HashMap<>();
+    private final Map<String, Refill> refills = new HashMap<>();
 
     /** No table that is not listed had a record from this offset on. */
     private long unlisted;
@@ -58,7 +65,12 @@ final class Ledger {
         // A table that has dropped off the list may have been made again since.
         ledger.straysBefore = Math.max(ledger.straysBefore, ledger.unlisted);
         for (int i = 2; i < words.length; i += 2) {
-            ledger.offsets.put(words[i - 1], Long.parseLong(words[i], RADIX));
+            String[] parts = words[i].split(";", -1);
+            if (parts.length == 1) {
+                ledger.offsets.put(words[i - 1], Long.parseLong(words[i], RADIX));
+            } else {
+                ledger.refills.put(words[i - 1], new Refill(Cursor.parse(parts[0]), Long.parseLong(parts[1], RADIX)));
+            }
         }
         return ledger;
     }
@@ -104,6 +116,17 @@ final class Ledger {
         }
     }
 
+    void putRefill(TableName table, Refill refill) {
+        refills.put(keyOf(table), refill);
+    }
+
+    boolean mayHaveLostRefill(TableName table, Cursor cursor, long gaps) {
+        Refill refill = refills.get(keyOf(table));
+        return refill != null
+                && !cursor.isAfter(refill.at())
+                && gaps > (cursor.equals(refill.at()) ? refill.left() : 0);
+    }
+
     /** Every record from this offset on will be read again. A table that had a cursor is still expected to have one. */
     void goBackTo(long offset) {
         offsets.replaceAll((table, own) -> Math.min(own, Math.max(1, offset)));
@@ -121,7 +144,7 @@ final class Ledger {
         return Long.toString(hash & ((1L << 41) - 1), RADIX);
     }
 
-    /** Lists the tables that were written last. */
+    /** Lists the tables that were written last, and then as many of their refills as fit. */
     @Override
     public String toString() {
         List<Map.Entry<String, Long>> latestFirst = offsets.entrySet().stream()
@@ -135,6 +158,12 @@ final class Ledger {
         latestFirst.stream()
                 .limit(MOST_WRITTEN_TABLES)
                 .forEach(table -> text.append(',' + table.getKey() + '=' + Long.toString(table.getValue(), RADIX)));
+        for (var table : latestFirst) {
+            Refill refill = refills.get(table.getKey());
+            if (refill != null && text.length() < MOST_CHARACTERS) {
+                text.append(',' + table.getKey() + '=' + refill.at() + ';' + Long.toString(refill.left(), RADIX));
+            }
+        }
         return text.toString();
     }
 }

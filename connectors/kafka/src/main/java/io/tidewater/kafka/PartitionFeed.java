@@ -215,6 +215,7 @@ final class PartitionFeed {
                 feed.abandon();
                 return 0;
             }
+            requireRefilledRecords(table, feed);
             requireEarlierRecords(table, feed.stored());
             feeds.put(table, feed);
         }
@@ -226,7 +227,8 @@ final class PartitionFeed {
     }
 
     private void requireKnownFate(TableName table, Cursor cursor, List<Row> rows) {
-        if (ledger.origin() == Ledger.Origin.OLD_COMMIT
+        boolean isOld = ledger.origin() == Ledger.Origin.OLD_COMMIT;
+        if ((isOld || ledger.origin() == Ledger.Origin.CHOSEN)
                 && !cursor.equals(Cursor.NONE)
                 && rows.stream()
                         .map(Row::record)
@@ -235,8 +237,18 @@ final class PartitionFeed {
             throw new ConnectException(
                     table + " lacks records of " + partition + " between the offsets " + cursor.offset() + " and "
                             + ledger.start()
-                            + ", and release 0.3 did not note whether they were skipped or stored. Reset the connector's"
+                            + (isOld ? ", and release 0.3 did not note" : ", and an offset that was set does not show")
+                            + " whether they were skipped or stored. Reset the connector's"
                             + " offsets to store them, or set this one to " + ledger.start() + " to leave them out");
+        }
+    }
+
+    private void requireRefilledRecords(TableName table, TableFeed feed) {
+        if (ledger.mayHaveLostRefill(table, feed.stored(), feed.storedGaps())) {
+            throw new ConnectException(
+                    table + " has gaps before offset " + feed.stored().offset() + " of " + partition
+                            + " that may have been filled before a restore. Reset the connector's offsets to store those"
+                            + " records, or set them to where it should go on");
         }
     }
 
@@ -297,7 +309,10 @@ final class PartitionFeed {
 
     /** No record before its place is needed again, unless a table loses it. */
     Bookmark bookmark() {
-        feeds.forEach((table, feed) -> ledger.put(table, feed.stored().offset()));
+        feeds.forEach((table, feed) -> {
+            ledger.put(table, feed.stored().offset());
+            feed.refill().ifPresent(refill -> ledger.putRefill(table, refill));
+        });
         Place firstUnstored = flights.isEmpty()
                 ? Objects.requireNonNullElse(firstUnsent, next)
                 : flights.element().from();

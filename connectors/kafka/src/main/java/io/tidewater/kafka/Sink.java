@@ -88,7 +88,7 @@ final class Sink implements AutoCloseable {
         destination = new Destination(client.async(), settings);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
         checksCommits = !settings.states(SinkSettings.ISOLATION);
-        restoresNulls = !settings.states(SinkSettings.REPLACE_NULL);
+        restoresNulls = settings.restoresNulls();
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
     }

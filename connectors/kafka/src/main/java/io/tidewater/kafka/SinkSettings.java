@@ -162,6 +162,13 @@ final class SinkSettings extends AbstractConfig {
         return originals().get(connectSetting) != null;
     }
 
+    /** Connect ignores a connector's settings for a converter that the connector does not name. */
+    boolean restoresNulls() {
+        boolean wantsDefaults =
+                String.valueOf(originals().get(REPLACE_NULL)).strip().equalsIgnoreCase("true");
+        return !wantsDefaults && !(states(REPLACE_NULL) && states("value.converter"));
+    }
+
     boolean toleratesErrors() {
         return String.valueOf(originals().get("errors.tolerance")).strip().equalsIgnoreCase("all");
     }

@@ -42,6 +42,9 @@ final class TableFeed {
     /** After the last row of this run, which is before the cursor while records are read again. */
     private Cursor seen = Cursor.NONE;
 
+    /** Where the cursor stood while the run had records that could fill gaps. */
+    private @Nullable Cursor refilledAt;
+
     /** No gap is filled up to {@code reached}, since nobody asked for those records again. */
     TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters, Strays strays, Cursor reached) {
         this.writer = writer;
@@ -61,6 +64,17 @@ final class TableFeed {
         return Cursor.parse(writer.cursor());
     }
 
+    long storedGaps() {
+        return Gaps.parse(writer.cursor()).size();
+    }
+
+    Optional<Ledger.Refill> refill() {
+        String stored = writer.cursor();
+        return Optional.ofNullable(refilledAt)
+                .map(at -> new Ledger.Refill(
+                        at, Cursor.parse(stored).equals(at) ? Gaps.parse(stored).size() : 0));
+    }
+
     /** Takes the rows that it has not had before, and says how many bytes they added. */
     long add(List<Row> rows) {
         finishRefit();
@@ -73,6 +87,9 @@ final class TableFeed {
                 continue;
             }
             boolean isNew = after.isAfter(taken);
+            if (!isNew && after.isAfter(reached)) {
+                refilledAt = taken;
+            }
             if (!isNew && !(gaps.contains(after.offset() - 1) && after.isAfter(reached))) {
                 passOver(after);
                 continue;

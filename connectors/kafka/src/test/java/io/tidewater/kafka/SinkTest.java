@@ -408,6 +408,142 @@ class SinkTest {
                 .containsExactlyInAnyOrder("[0, null, 7]", "[1, 7, null]");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aRestoreThatReopensAGapStopsEveryTaskUntilAReset(int storedBeforeRestore) {
+        client.createTable(table, "id long");
+        topic.write(Map.of("id", 0, "url", "/"));
+        topic.writeIds(1, 2);
+        worker(DEAD_LETTERS).catchUp();
+        client.addColumn(table, "url", Type.STRING);
+        Runnable restore = node.backUp(table);
+        topic.resetOffset();
+        topic.writeIds(2, storedBeforeRestore);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(storedBeforeRestore, 4);
+        assertThatEveryTaskStops("has gaps");
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(4));
+    }
+
+    @Test
+    @ExpectedToFail(value = "setting an offset erases the commit", withExceptions = MultipleFailuresError.class)
+    void aRestoreThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince() {
+        topic.writeIds(0, 2);
+        topic.setOffset(1);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.resetOffset();
+        worker().catchUp();
+        topic.setOffset(2);
+        restore.run();
+        topic.writeIds(2, 3);
+
+        assertSoftly(
+                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
+    }
+
+    @Test
+    void aGapThatAResetCouldNotFillStopsNoTask() {
+        client.createTable(table, "id long");
+        topic.write(Map.of("id", 0, "url", "/"));
+        topic.writeIds(1, 2);
+        worker(DEAD_LETTERS).catchUp();
+        topic.resetOffset();
+        worker(DEAD_LETTERS).catchUp();
+        topic.writeIds(2, 3);
+
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aRestoreToBeforeASkipStopsEveryTaskUntilTheOffsetIsSet() {
+        topic.writeIds(0, 1);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.writeIds(1, 3);
+        topic.setOffset(2);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(3, 4);
+        assertThatEveryTaskStops("set this one to 2");
+
+        topic.setOffset(2);
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 2L, 3L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "such a record never reaches the sink", withExceptions = MultipleFailuresError.class)
+    void aResetStoresADeadLetterOfATransform() {
+        topic.writeIds(0, 3);
+        var refused = topic.records.remove(1L);
+        worker(DEAD_LETTERS).catchUp();
+        topic.records.put(1L, refused);
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(3)));
+    }
+
+    @Test
+    void aNullStaysThoughConnectIgnoresTheConnectorsConverterSetting() {
+        writeDeclared("{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}", "'id': 0, 'a': null");
+
+        worker(SinkSettings.REPLACE_NULL + "=false").catchUp();
+
+        assertThat(client.scan(table).readAll().rows().getFirst().get("a")).isNull();
+    }
+
+    @Test
+    void aMovedDefaultIsStoredBesideANullThatTheConverterKept() {
+        writeExtracted(false, "'after': {'a': null, 'b': 7}");
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().rows().getFirst())
+                .containsEntry("a", null)
+                .containsEntry("b", 7L);
+    }
+
+    @Test
+    void aMovedDefaultThatMayBeANullIsRefused() {
+        writeExtracted(true, "'after': {'a': null, 'b': 7}");
+
+        assertThatThrownBy(worker()::catchUp).hasStackTraceContaining("may stand for a null");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a sink cannot see the worker's settings", withExceptions = MultipleFailuresError.class)
+    void aMovedDefaultIsStoredThoughATransformDroppedTheNullThatTheConverterKept() {
+        writeExtracted(false, "'before': {'a': null, 'b': 1}, 'after': {'a': 7, 'b': 1}");
+
+        assertSoftly(
+                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNull());
+    }
+
+    private void writeExtracted(boolean replacesNulls, String payload) {
+        String number = "'type': 'int64', 'optional': true, 'default': 7";
+        String struct = "'type': 'struct', 'optional': true, 'fields': [{'field': 'a', %s}, {'field': 'b', %s}]"
+                .formatted(number, number);
+        String fields = "{'field': 'before', %s}, {'field': 'after', %s}".formatted(struct, struct);
+        byte[] bytes = "{'schema': {'type': 'struct', 'fields': [%s]}, 'payload': {%s}}"
+                .formatted(fields, payload)
+                .replace('\'', '"')
+                .getBytes(StandardCharsets.UTF_8);
+        var converter = new JsonConverter();
+        converter.configure(Map.of("replace.null.with.default", replacesNulls), false);
+        topic.write(((Struct) converter.toConnectData("clicks", bytes).value()).get("after"), bytes);
+    }
+
     private void writeDeclared(String fields, String payload) {
         byte[] bytes =
                 "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'}, %s]}, 'payload': {%s}}"
