@@ -237,6 +237,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [The scripts that showed earlier faults, run again on 0.3.0](decisions/testing/old-reproductions-run-again.md)
+- [Leads that are still open](decisions/testing/open-leads.md)
 - [Promises that disagreed, or had been dropped](decisions/testing/promises-that-disagreed-or-were-dropped.md)
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
@@ -303,10 +304,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N364: Values that end in their own checksum passed for repeats](bugs/shard/n364-checksummed-values-passed-for-repeats.md)
 - [N366: Deleted values stayed in an idle tablet's snapshot](bugs/shard/n366-a-merges-bounds-stayed-in-an-idle-log.md)
 - [N403: A node that woke from a freeze put erased rows back in the bucket](bugs/shard/n403-a-woken-owner-uploaded-erased-rows.md)
-- [N462: parts that wait for a dead bucket can keep a sound table from writing](bugs/shard/n462-stuck-parts-starve-other-tables.md)
+- [N462: parts that waited for a dead bucket kept sound tables from writing](bugs/shard/n462-stuck-parts-starve-other-tables.md)
 - [N481: Some true repeats were refused across the rise to level 4](bugs/shard/n481-repeats-across-the-rise-of-level.md)
 - [N482: A repeat still moved the cursor back while the next was being logged](bugs/shard/n482-a-repeat-overtook-a-cursor.md)
 - [N484: A post with a date far in the future kept its key for good](bugs/shard/n484-a-future-date-kept-a-key.md)
+- [N521: Repeats in their order still moved a cursor back](bugs/shard/n521-an-older-repeat-hid-the-newest-cursor.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
 - [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
@@ -381,6 +383,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N152: Late heartbeats made a starting node call a sound bucket a copy](bugs/control/n152-late-heartbeats-make-a-copy.md)
 - [N272: Heartbeats that land twice can still make a starting node call a bucket a copy](bugs/control/n272-repeated-heartbeats-make-a-copy.md)
 - [N402: A node that started without the first bucket fell back to level 3](bugs/control/n402-a-spare-record-kept-the-old-level.md)
+- [N494: After `bucket-moved`, a node with the former endpoints wrote into the retired bucket](bugs/control/n494-retired-bucket-still-accepted.md)
+- [N496: Nodes that reached one bucket by two host names were refused](bugs/control/n496-two-routes-to-one-bucket.md)
 - [A node started with a key or a name by which nobody could connect](bugs/control/node-starts-unreachable.md)
 - [Sound shards waited 30 s behind a claim that the store refused](bugs/control/rescue-waits-for-a-refused-claim.md)
 - [After K21's fix, a node that came back to a busy cluster got no shard](bugs/control/returning-node-gets-nothing.md)
@@ -443,6 +447,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N206: a damaged page header gave wrong values](bugs/lake/n206-damaged-page-header.md)
 - [N292: one lost small file stopped the rewrite of the others](bugs/lake/n292-a-lost-file-in-a-join.md)
 - [N293: a file that was put back waited for another that was still lost](bugs/lake/n293-a-file-waits-for-a-lost-one.md)
+- [N522: After a filter was forgotten, the error's own advice doubled rows](bugs/lake/n522-advice-after-a-forgotten-filter.md)
 - [A scan of 300 rows waited 18 s behind other readers, if its table had a list](bugs/lake/small-scans-wait-for-tables-with-lists.md)
 
 ### Stock readers
@@ -601,6 +606,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N390: Behind a transform, the Kafka sink stored JSON numbers with other digits](bugs/clients/n390-kafka-transforms-change-numbers.md)
 - [N431: Spark's and Flink SQL's text `00501` went into a `long` as 501](bugs/clients/n431-engines-text-loses-its-zeros.md)
 - [Three small faults of the Python client (N441 to N443)](bugs/clients/n441-n443-small-python-faults.md)
+- [N501: A converter setting that Connect ignores turned nulls into defaults](bugs/clients/n501-kafka-ignored-converter-setting.md)
+- [N502: The Kafka sink refused good records behind a transform](bugs/clients/n502-kafka-good-defaults-refused.md)
+- [N503: A restore lost rows that a reset had stored in gaps, and the Kafka sink ran on](bugs/clients/n503-kafka-restore-reopens-gaps.md)
+- [N504: A reset does not store dead letters that a transform refused](bugs/clients/n504-kafka-dead-letters-of-transforms.md)
+- [N505: After a restore, the Kafka sink stored records that an operator had skipped](bugs/clients/n505-kafka-restore-undoes-a-skip.md)
+- [Polars frames that travel row by row were refused whole (N511; partly open)](bugs/clients/n511-row-by-row-frames-refused.md)
+- [N512: A failure that only ends some kinds of worker still gives exit 0](bugs/clients/n512-more-workers-end-unheard.md)
+- [N513: A job that reads its error in a pool's callback exits with 1](bugs/clients/n513-read-in-a-pools-callback.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -672,6 +685,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [An empty file argument loaded the whole working folder (N387)](bugs/loading/n387-empty-path.md)
 - [A CSV file with a header such as `country,2023` had no say in gained columns (N388)](bugs/loading/n388-header-of-years.md)
 - [A numbered copy loaded twice once its folder was gzipped (N389)](bugs/loading/n389-gzipped-numbered-copy.md)
+- [A CSV file without a header lost its first row (N514)](bugs/loading/n514-first-row-taken-for-a-header.md)
+- [Two numbered files without rows were refused as copies (N515)](bugs/loading/n515-empty-files-taken-for-copies.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -805,7 +820,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N313: A backup that overlapped a table's restore kept its rows without their offsets](bugs/repair/n313-backup-overlaps-a-table-restore.md)
 - [N314: At level 3, a `restore --table` that had to start over refused its own table](bugs/repair/n314-table-restore-at-level-3.md)
 - [N404: After `restore --yes`, the first receipts gave PyIceberg wrong rows](bugs/repair/n404-restored-files-under-later-columns.md)
-- [N491 to N494: Four gaps in the fixes of dropped tables, landmarks and endpoints](bugs/repair/n491-gaps-in-the-new-witnesses.md)
+- [N491: Of two dropped tables of one name, the older came back](bugs/repair/n491-gaps-in-the-new-witnesses.md)
+- [N492: A split hid a loss that a node's disk had shown](bugs/repair/n492-split-hides-a-witnessed-loss.md)
+- [N493: Release 0.3 could not read a backup of a cluster at level 3](bugs/repair/n493-backup-closes-the-way-back.md)
+- [N495: A backup silently gave up a dropped table whose index part was lost](bugs/repair/n495-lost-index-of-a-dropped-table.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)

@@ -350,13 +350,6 @@ def test_so_are_equal_ones_that_differ_from_the_first(cluster: Cluster) -> None:
     assert "may be a copy of" in refusal(cluster, "out")
 
 
-@pytest.mark.parametrize("name", ["b.arrows", "b.FEATHER"])
-def test_an_arrow_file_of_no_bytes_was_cut_short(cluster: Cluster, name: str) -> None:
-    save("out/a.csv", 1)
-    place(f"out/{name}").write_bytes(b"")
-    assert "cut short" in refusal(cluster, "out")
-
-
 @pytest.mark.parametrize("copy", ["x (1).csv", "Copy of x.csv"])
 def test_a_copy_is_known_by_its_bytes_before_gzip(cluster: Cluster, copy: str) -> None:
     for name in ("x.csv", copy):

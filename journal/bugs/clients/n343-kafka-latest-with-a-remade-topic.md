@@ -14,3 +14,4 @@ It cannot start over by itself, since a mirror's topic looks the same and would 
 **Tests.** `ConnectLoopTest.aTopicThatIsMadeAgainIsStoredWholeByAConnectorThatStartsAtTheEnd` and `SinkTest.aConnectorThatStartsAtTheEndStopsAtATopicThatWasMadeAgainWhileItWasAway` failed before.
 
 If the task is newer and the table never had a record of the old topic, `latest` applies as at a first start.
+`SinkTest` has that as an expected failure.

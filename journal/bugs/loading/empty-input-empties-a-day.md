@@ -17,6 +17,6 @@ The libraries have no such flag, and there a commit without rows is the document
 So is `commit-parts` if all its parts are empty. A request with no body and no content type still deletes, as 0.3.0 documents, and so does an empty list of parts.
 A sender that gives an empty file neither header cannot be told from that.
 
-In a folder, an Arrow file of no bytes passed for an empty part, so the other files replaced the day without it. No Arrow writer that ends well leaves one, and it is now refused.
+In a folder, an Arrow file of no bytes passed for an empty part, so the other files replaced the day without it. No Arrow writer that ends well leaves one, so we refused it. We undid that: 0.3 loads such a folder, and `test_empty_parts_do_not_keep_a_folder_out` requires it. Refusing it only with `--replace` is untried.
 
 `test_cut_arrow.py` and `test_load_choices.py` have the cases. **Cost:** a program that deletes with a content type and no body must drop that header.

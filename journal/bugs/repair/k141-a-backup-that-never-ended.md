@@ -9,3 +9,4 @@
 **Fix.** After 100 starts on one shard, it exits with 75 and says what to change. That makes it end. It does not make it succeed, which would need nodes to hold back their trims.
 
 **Test.** `BackupTest.aRunThatEveryTrimOutrunsEndsAndSaysWhy`.
+`aRunSucceedsHoweverSlowlyItReadsALog` is an expected failure.

@@ -14,3 +14,4 @@
 
 **Left.** A table whose home has lost its newest version without trace still fails its scans until the loss is accepted. The command mends that, and serving the table would hide lost rows.
 A node that restarts on its disk now [notices that loss](../../decisions/log/landmarks.md), and names the command.
+`test_known_recoveries.py` has the case of empty disks as an expected failure.

@@ -18,3 +18,4 @@ A whole restore names each half-restored table. It asks for no `--yes` for one, 
 **Cost.** For a table that was restored at level 3, any later loss in a tablet's shard stops that tablet's streams, unless a writer has used it since.
 
 **Left.** Nothing shows the tear if the `restore-` transaction was deleted and a tablet then loses its creation. At level 3, the same goes for a home that loses the transaction's opening, if the other tablets have only keys of posts and have taken rows since.
+`TornRestoreTest` has both as expected failures.

@@ -11,5 +11,5 @@ The earlier entries are listed as superseded in the run's result. Rewriting thei
 
 **Cost.** Another reading of those inputs' logs. Release 0.3 cannot read a backup with superseded entries.
 
-**Left.** A restore straight from a running cluster, jobs that feed each other in a circle, and an input that was created during the run can still leave a cursor ahead. The restore names each.
+**Left.** A restore straight from a running cluster, jobs that feed each other in a circle, and an input that was created during the run can still leave a cursor ahead. The restore names each. `test_known_recoveries.py` has the last as an expected failure.
 After an accepted loss a delete's rows may be back. No fix is possible, since the lost objects were the only record of the delete.

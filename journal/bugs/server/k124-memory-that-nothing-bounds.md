@@ -30,3 +30,4 @@
 
 A node that is nearly full can die of a replay below the bound. Counting what else it holds would refuse takeovers in a burst, which is when nodes die.
 One oversized job of each kind still runs, since refusing a pass would leave acknowledged rows unmerged for good. A reply's copies are not counted, but replies get only a 24th of the heap for that reason.
+`KnownMemoryTest` has the replay as an expected failure.

@@ -28,3 +28,4 @@
 
 **Left.** Appends that another node passes on come under that node's token, and the owner's room for rows is still shared out by tablet. A writer can still make a table gain columns,
 and so be rewritten, where its rules allow that. Connections are bounded under [K124](k124-memory-that-nothing-bounds.md).
+`ShortMemoryTest` has the shared room as an expected failure, and `DrawnChangesTest` the rewrites.

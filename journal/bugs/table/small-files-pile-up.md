@@ -27,6 +27,6 @@ or not, and no round reads a settled manifest. That suits partitions by time, wh
 
 The count swings by a factor of two, as the shelves fill and fold like the digits of a counter.
 
-**Left.** Small files that an earlier release has settled stay as they are.
+**Left.** Small files that an earlier release has settled stay as they are. The test has that as an expected failure.
 
 **Test.** `ManyPartitionsTest`. The real load takes a minute, so it fills its manifests with long partition values.

@@ -270,6 +270,28 @@ class SinkTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "N343: only a table remembers an earlier topic",
+            withExceptions = MultipleFailuresError.class)
+    void aConnectorThatStartsAtTheEndSkipsNothingOfARemadeTopicThatFeedsAnotherTable() {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        FakeWorker first = worker(byKind, latest);
+        topic.write(Map.of("id", -1, "kind", "earlier"));
+        first.catchUp();
+        assertThat(ids(namespace + ".earlier")).containsExactly(-1L);
+        topic.makeAgain();
+        topic.write(Map.of("id", 0, "kind", "clicks"));
+        FakeWorker second = worker(byKind, latest);
+        topic.write(Map.of("id", 1, "kind", "clicks"));
+
+        second.catchUp();
+
+        List<Long> stored = ids(table);
+        assertThat(stored).containsOnlyOnce(1L);
+        assertSoftly(fault -> fault.assertThat(stored).contains(0L));
+    }
+
+    @Test
     void refillingOneTableUndoesNoSkipInAnother() {
         List.of("clicks", "busy").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
         worker(byKind).catchUp();

@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The model is the batches as they were written, which are read by field id. */
 class DrawnChangesTest {
@@ -118,6 +121,22 @@ class DrawnChangesTest {
 
         assertThat(table.rewrittenRows).isEqualTo(50);
         assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K121: each gained column can cost a rewrite", withExceptions = MultipleFailuresError.class)
+    void aWriterThatBringsOneColumnAfterEachRoundDoesNotHaveOldRowsRewrittenForEach() {
+        table.append(Rows.edges(table.schema(), 50, new Random(1)));
+        table.change(new DefinitionChange.GainColumns(true));
+        int columns = 30;
+
+        for (int column = 0; column < columns; column++) {
+            table.redefine(table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT)));
+            table.maintain();
+        }
+
+        assertThat(table.rows()).hasSize(50);
+        assertSoftly(fault -> fault.assertThat(table.rewrittenRows).isLessThan(columns * 50L));
     }
 
     /** Each burst brings 25 columns, of which the last comes while the round for the others is under way. */

@@ -79,11 +79,6 @@ public final class Input {
             throw new TidewaterException(
                     ErrorCode.BAD_ROWS, name + ": the gzipped input is cut short: it has no bytes");
         }
-        if (file != null
-                && FileFormat.ofFileName(name).equals(Optional.of(FileFormat.ARROW))
-                && Files.size(file) == 0) {
-            throw new TidewaterException(ErrorCode.BAD_ROWS, name + ": the Arrow input is cut short: it has no bytes");
-        }
         this.folders = file == null ? new FolderValues(List.of()) : Links.valuesOf(file);
         this.isPart = isPart && file != null;
         this.hasNothing = isPart && file != null && hasNothing(file);

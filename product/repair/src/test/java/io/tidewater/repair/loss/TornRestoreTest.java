@@ -3,6 +3,7 @@ package io.tidewater.repair.loss;
 import static io.tidewater.api.time.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.rows.BatchCodec;
@@ -30,6 +31,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.copy.IcebergCopier;
 import io.tidewater.repair.copy.Workshop;
@@ -46,11 +48,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * A table of three tablets in two shards is restored alone, with one row for each tablet's stream, and the streams away from the
@@ -65,6 +71,7 @@ class TornRestoreTest {
     private static final Provenance SOURCE = new Provenance(null, List.of(), 1, NOW);
     private static final BaseTable BASE = new BaseTable("metadata", null, null, false);
     private static final ShardMap SHARDS = new ShardMap(2);
+    private static final ShardId HOME = SHARDS.shardAt(HashSpace.positionOf(NAME, 0));
 
     enum Remedy {
         ACCEPT_LOSS,
@@ -98,10 +105,7 @@ class TornRestoreTest {
             for (long second = 1; second <= positions().getLast(); second++) {
                 List<Long> kept = List.of(first, second);
                 List<Tablet> tablets = tabletsIn(mend(cutTo(kept, positions()), remedy));
-                tablets.stream()
-                        .filter(tablet ->
-                                isOpen(tablet) && offsetOf(tablet) != rowsOfItsStream(tablet, tablets.getFirst()))
-                        .forEach(tablet -> wrong.add("tablet " + tablet.index() + " at " + kept));
+                openAtAWrongOffset(tablets).forEach(index -> wrong.add("tablet " + index + " at " + kept));
             }
         }
 
@@ -129,6 +133,50 @@ class TornRestoreTest {
         assertThat(outcome.result().losses()).isEmpty();
         assertThat(outcome.halfRestored()).containsExactly(NAME);
         assertThat(tabletsIn(target)).hasSize(TABLETS).noneMatch(TornRestoreTest::isOpen);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N312: only the restore's transaction shows it",
+            withExceptions = MultipleFailuresError.class)
+    void aTabletThatLosesItsCreationIsStoppedThoughTheRestoresTransactionWasDeleted() {
+        restoreAndAppend(4);
+        log(0, new LogRecord.Forget(ref(0), RestoringTransaction.nameFor(TABLE), 7));
+
+        List<Tablet> tablets = tabletsIn(mend(cutToItsClaim(shard -> !shard.equals(HOME)), Remedy.ACCEPT_LOSS));
+
+        assertThat(rowsIn(tablets.getFirst())).isEqualTo(TABLETS);
+        assertSoftly(fault -> fault.assertThat(openAtAWrongOffset(tablets)).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N312: at level 3, keys beside rows look like the tablet's own",
+            withExceptions = MultipleFailuresError.class)
+    void aHomeThatLosesAllOfARestoreIsNoticedThoughTheTableHasOnlyPosts() {
+        var home = new TornRestore.Remnant(TABLE, true, List.of(), false, false);
+        var withKeys = new TornRestore.Remnant(TABLE, false, List.of(), true, false);
+        var postedToSince = new TornRestore.Remnant(TABLE, false, List.of(), true, true);
+        var idle = new TornRestore(TABLE, false, List.of(), List.of(home, withKeys, withKeys));
+        var inUse = new TornRestore(TABLE, false, List.of(), List.of(home, postedToSince, postedToSince));
+
+        assertThat(idle.mayLackRows()).isTrue();
+        assertSoftly(fault -> fault.assertThat(inUse.mayLackRows()).isTrue());
+    }
+
+    private MemoryBucket cutToItsClaim(Predicate<ShardId> isCut) {
+        return cutTo(
+                manifests.stream()
+                        .map(each -> isCut.test(each.shard()) ? 1 : each.position())
+                        .toList(),
+                positions());
+    }
+
+    private static List<Integer> openAtAWrongOffset(List<Tablet> tablets) {
+        return tablets.stream()
+                .filter(tablet -> isOpen(tablet) && offsetOf(tablet) != rowsOfItsStream(tablet, tablets.getFirst()))
+                .map(Tablet::index)
+                .toList();
     }
 
     private void restoreAndAppend(int level) {

@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.run.Backups;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Each restore here is held against all that the clients sent and were told. */
 class BackupTest {
@@ -120,26 +123,42 @@ class BackupTest {
     @Test
     void aRunThatEveryTrimOutrunsEndsAndSaysWhy() {
         try (var story = new Story()) {
-            var host = new Host(story.world, "backup");
-            Predicate<StoreRequest> readsLog =
-                    request -> request.sender().equals(host) && request.key().endsWith("/log/");
-            var listing = story.hold(readsLog);
-            CompletableFuture<?> backedUp = Backups.calm(story.cluster).backUp(host);
-
-            for (int trims = 0; trims < 200 && !backedUp.isDone(); trims++) {
-                story.pass(1);
-                host.pause();
-                story.write(1);
-                story.cleanUp();
-                listing.lift();
-                story.pass(1);
-                listing = story.hold(readsLog);
-                host.wake();
-            }
+            CompletableFuture<?> backedUp = backUpBehindEveryTrim(story);
 
             assertThat(backedUp).isCompletedExceptionally();
             assertThat(backedUp.exceptionNow()).hasMessageContaining("trimmed faster");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K141: nodes hold back no trim for a backup", withExceptions = MultipleFailuresError.class)
+    void aRunSucceedsHoweverSlowlyItReadsALog() {
+        try (var story = new Story()) {
+            CompletableFuture<?> backedUp = backUpBehindEveryTrim(story);
+
+            assertThat(backedUp).isDone();
+            assertSoftly(fault -> fault.assertThat(backedUp).isCompleted());
+        }
+    }
+
+    private static CompletableFuture<?> backUpBehindEveryTrim(Story story) {
+        var host = new Host(story.world, "backup");
+        Predicate<StoreRequest> readsLog =
+                request -> request.sender().equals(host) && request.key().endsWith("/log/");
+        var listing = story.hold(readsLog);
+        CompletableFuture<?> backedUp = Backups.calm(story.cluster).backUp(host);
+
+        for (int trims = 0; trims < 200 && !backedUp.isDone(); trims++) {
+            story.pass(1);
+            host.pause();
+            story.write(1);
+            story.cleanUp();
+            listing.lift();
+            story.pass(1);
+            listing = story.hold(readsLog);
+            host.wake();
+        }
+        return backedUp;
     }
 
     @Test

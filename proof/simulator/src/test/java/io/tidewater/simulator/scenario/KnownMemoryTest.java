@@ -2,6 +2,10 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.simulator.cluster.Machine;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -23,5 +27,34 @@ class KnownMemoryTest {
 
         assertSoftly(
                 fault -> fault.assertThat(story.manifest().snapshot().lineage()).hasSizeLessThan(changes));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K124: a replay's bound ignores what else the node holds",
+            withExceptions = MultipleFailuresError.class)
+    void aNodeThatIsNearlyFullReplaysNoMoreThanItHasRoomFor() {
+        var settings = Settings.builder().shards(1).shardsPerNode(0).packInterval(Duration.ofMinutes(5));
+        var story = new Story(settings, 1);
+        Machine heir = story.peersOf(story.owner()).getFirst();
+        var writer = story.open("job");
+        for (int batch = 0; batch < 200; batch++) {
+            story.await(writer.append(50));
+        }
+        long logged = story.manifest().holdings().loggedBytes();
+        long heap = 4 * logged;
+        long room = logged / 2;
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.setSettings(settings.memoryBytes(16 << 10).build());
+        story.cluster.setHeap(heap);
+        story.hold(Story.uploading(".pack"));
+
+        heir.start();
+        heir.memoryFor(MemoryUse.SCANS).add(heap - room);
+        story.pass(30);
+
+        long replayed = heir.memoryFor(MemoryUse.REPLAYS).heldBytes()
+                + heir.memoryFor(MemoryUse.ROWS).heldBytes();
+        assertSoftly(fault -> fault.assertThat(replayed).isLessThanOrEqualTo(room));
     }
 }

@@ -1,12 +1,16 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** When packing cannot wait for its interval. */
 class ShortMemoryTest {
@@ -44,6 +48,28 @@ class ShortMemoryTest {
         story.pass(PACK_INTERVAL_SECONDS / 4);
 
         assertThat(packs.hits()).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K121: a table's writers share its room for rows",
+            withExceptions = MultipleFailuresError.class)
+    void aClientThatFloodsATableLeavesRoomForItsOtherWriters() {
+        var modest = story.await(story.newClient().open(Story.ORDERS, "modest"));
+        var flood =
+                IntStream.range(0, 40).mapToObj(i -> story.open("flood-" + i)).toList();
+        var packs = story.hold(Story.uploading(".pack"));
+        story.await(modest.append(1));
+        flood.forEach(writer -> writer.append(5));
+        story.pass(5);
+
+        var appended = modest.append(5);
+        story.pass(10);
+        boolean wasPrompt = appended.isDone();
+        packs.lift();
+
+        story.await(appended);
+        assertSoftly(fault -> fault.assertThat(wasPrompt).isTrue());
     }
 
     /** A child's first snapshot holds the rows that are not packed, and a snapshot cannot pass 2 GiB. */
