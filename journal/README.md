@@ -614,6 +614,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Polars frames that travel row by row were refused whole (N511; partly open)](bugs/clients/n511-row-by-row-frames-refused.md)
 - [N512: A failure that only ends some kinds of worker still gives exit 0](bugs/clients/n512-more-workers-end-unheard.md)
 - [N513: A job that reads its error in a pool's callback exits with 1](bugs/clients/n513-read-in-a-pools-callback.md)
+- [N531: An error that was still leaving its worker counted as heard](bugs/clients/n531-an-error-on-its-way-counted-as-heard.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)

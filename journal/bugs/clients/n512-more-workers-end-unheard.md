@@ -4,6 +4,6 @@
 
 **Causes.** The client does not know `multiprocessing.pool.ThreadPool`. With `asyncio.to_thread` and `run_in_executor`, asyncio's own report of an unread error counts as the job's reading it. So does awaiting it through `asyncio.wrap_future`.
 
-**Tried.** A change that knew both pools, and took asyncio's report as a sign that nobody had heard, mended the first three. It broke the test of 200 pooled tasks in `test_logged_errors.py` for a reason that we did not trace, so it was left out.
+**Tried.** A change that knew both pools, and took asyncio's report as a sign that nobody had heard, mended the first three. The test of 200 pooled tasks in `test_logged_errors.py` failed with it, so it was left out. The likely cause was [N531](n531-an-error-on-its-way-counted-as-heard.md), and not that change.
 
 **Test.** `test_an_awaited_failure_that_only_ends_its_task_fails_the_job` is expected to fail.

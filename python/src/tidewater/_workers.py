@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 from weakref import WeakValueDictionary
@@ -73,8 +74,14 @@ class RaisedInWorkers:
         error._readers.clear()
         self._raised.append(_Raised(error))
         if len(self._raised) > _MOST_ERRORS:
-            self._heard = self._is_heard(self._raised[:1])
-            del self._raised[:1]
+            # Another live thread's error may still be on its way to whatever catches it.
+            others = {thread.native_id for thread in threading.enumerate()} - {threading.get_native_id()}
+            for oldest in [each for each in self._raised[:-_MOST_ERRORS] if each.thread not in others]:
+                if oldest.error is not error:
+                    if self._is_heard([oldest]):
+                        self._heard = True
+                    with suppress(ValueError):
+                        self._raised.remove(oldest)
 
     def is_heard(self) -> bool:
         """Whether the job has caught one, or read it on another thread, or gone on with a later writer."""
@@ -82,5 +89,5 @@ class RaisedInWorkers:
         return moved_on or self._is_heard(self._raised.copy())
 
     def _is_heard(self, some: list[_Raised]) -> bool:
-        lost = {id(error) for each in self._raised.copy() for error in each.ended_its_worker()}
+        lost = {id(error) for each in self._raised + some for error in each.ended_its_worker()}
         return self._heard or any(id(each.error) not in lost or each.error._readers - {each.thread} for each in some)
