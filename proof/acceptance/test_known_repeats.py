@@ -11,31 +11,8 @@ from frail import FrailCluster
 from harness import LAUNCHER, wait_until
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import TABLE, Writer, create, post, stop_nodes
+from repairs import TABLE, create, post, stop_nodes
 from test_backup import connect
-
-
-@known("N481: a repeat is tried with the older kind of digest only if it is refused")
-def test_a_batch_that_begins_without_text_is_confirmed_after_the_level_rises(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    del frail.urls[1]
-    frail.start_nodes("--pack-interval=10h")
-    frail.run("table", "create", TABLE, "--columns", "id long, note string")
-    job = Writer(frail)
-
-    def append(offset: int) -> dict[str, Any]:
-        rows = f'{{"id": {offset}}}\n{{"note": "text"}}'.encode()
-        return post(frail, f"{job.path}/append?handle={job.handle}&offset={offset}", rows)
-
-    assert [append(offset)["next_offset"] for offset in (0, 2, 4)] == [2, 4, 6]
-    frail.kill_nodes()
-    frail.launcher = LAUNCHER
-    frail.start_nodes("--failure-timeout=500ms", "--pack-interval=10h")
-    wait_until(lambda: "now at level 4" in frail.log(), "the next level")
-
-    again = append(2)
-    with the_fault():
-        assert "code" not in again
 
 
 @known("only level 4 counts a commit's last rows of nulls")

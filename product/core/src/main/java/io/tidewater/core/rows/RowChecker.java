@@ -17,9 +17,8 @@ import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.KnownTablet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an append into a record whose rows can never fail a merge (rule R2). Thread-safe. */
@@ -112,14 +111,26 @@ public final class RowChecker {
         return checkInFull(call, tableSchemas);
     }
 
-    /** The record with the digest that its first copy would have on the other side of the rise to level 4, if that differs. */
-    public static Optional<LogRecord.Append> withOtherDigest(LogRecord.Append checked, List<Schema> tableSchemas) {
-        return IntStream.of(3, 4)
-                .filter(_ -> checked.rows() > 0)
-                .mapToObj(level -> digestOf(tableSchemas.get(checked.schemaId()), checked.batch(), level))
+    /**
+     * The record with each other digest that its stored rows may have: that of the other side of the rise to level 4, and for a
+     * stream, whose repeats may join batches, that of rows which began before the rise and ended after it.
+     */
+    public static List<LogRecord.Append> withOtherDigests(
+            LogRecord.Append checked, List<Schema> tableSchemas, boolean ofStream) {
+        if (checked.rows() == 0) {
+            return List.of();
+        }
+        Schema schema = tableSchemas.get(checked.schemaId());
+        SavedDigest before = digestOf(schema, checked.batch(), 3);
+        SavedDigest after = digestOf(schema, checked.batch(), 4);
+        SavedDigest across = ofStream && checked.rows() > 1
+                ? new SavedDigest(after.all(), before.firstRow(), after.lastRow())
+                : after;
+        return Stream.of(before, after, across)
+                .distinct()
                 .filter(digest -> !digest.equals(checked.digest()))
-                .findFirst()
-                .map(checked::withDigest);
+                .map(checked::withDigest)
+                .toList();
     }
 
     private static SavedDigest digestOf(Schema schema, byte[] batch, int level) {

@@ -27,12 +27,14 @@ import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Stager;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -270,13 +272,13 @@ final class StreamCalls {
 
     private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
         admission.decoded(call, sent);
-        submit(call, sent, tablet, reply, true);
+        submit(call, sent, tablet, reply, outcome -> answer(call, sent, tablet, reply, outcome));
     }
 
     private void submit(
-            Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply, boolean firstDigest) {
+            Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply, Consumer<Outcome> then) {
         if (call.purpose() == Call.Append.Purpose.PART) {
-            reply.after(stager.stage(sent, tablet), outcome -> answer(call, sent, tablet, reply, firstDigest, outcome));
+            reply.after(stager.stage(sent, tablet), then);
             return;
         }
         if (sent.rows() == 0
@@ -316,7 +318,7 @@ final class StreamCalls {
                     }
                     mergeTrigger.checkSize(tablet);
                 }
-                answer(call, sent, tablet, reply, firstDigest, outcome);
+                then.accept(outcome);
             }
 
             @Override
@@ -330,26 +332,50 @@ final class StreamCalls {
         return context.env().level().current() >= 4 ? commit.withRowsCounted() : commit;
     }
 
-    /** A stored digest does not say at which level it was made, so rows count as others only once both kinds have differed. */
+    /** A stored digest does not say at which level it was made, so rows that are not recognised are tried with each. */
     private void answer(
+            Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply, Outcome first) {
+        if (isOtherRows(first) || isUnknown(first)) {
+            List<Schema> known = tablet.definition().schemas();
+            reply.after(
+                    context.env().offload(() -> RowChecker.withOtherDigests(sent, known, call.purpose() == null)),
+                    others -> tryDigests(call, sent, tablet, reply, first, others.iterator()));
+        } else {
+            reply.succeed(replyTo(call, sent, first));
+        }
+    }
+
+    /** One digest that matches is proof, but rows count as others only once all have differed. */
+    private void tryDigests(
             Call.Append call,
             LogRecord.Append sent,
             Tablet tablet,
             Completion<Reply> reply,
-            boolean firstDigest,
-            Outcome outcome) {
-        if (outcome instanceof Outcome.Done done) {
-            reply.succeed(new Reply.Appended(endOf(call, sent), done.unverified() ? true : null));
-        } else if (firstDigest && outcome instanceof Outcome.Refused refused && OTHER_ROWS.contains(refused.code())) {
-            List<Schema> known = tablet.definition().schemas();
-            reply.after(
-                    context.env().offload(() -> RowChecker.withOtherDigest(sent, known)),
-                    again -> again.ifPresentOrElse(
-                            other -> submit(call, other, tablet, reply, false),
-                            () -> reply.succeed(Replies.of(outcome))));
+            Outcome best,
+            Iterator<LogRecord.Append> others) {
+        if (others.hasNext() && (isOtherRows(best) || isUnknown(best))) {
+            submit(call, others.next(), tablet, reply, next -> {
+                boolean better = isOtherRows(best) || next.equals(Outcome.DONE);
+                tryDigests(call, sent, tablet, reply, better ? next : best, others);
+            });
         } else {
-            reply.succeed(Replies.of(outcome));
+            reply.succeed(replyTo(call, sent, best));
         }
+    }
+
+    private static boolean isOtherRows(Outcome outcome) {
+        return outcome instanceof Outcome.Refused refused && OTHER_ROWS.contains(refused.code());
+    }
+
+    private static boolean isUnknown(Outcome outcome) {
+        return (outcome instanceof Outcome.Done done && done.unverified())
+                || (outcome instanceof Outcome.Refused refused && refused.code() == ErrorCode.COMMIT_FORGOTTEN);
+    }
+
+    private static Reply replyTo(Call.Append call, LogRecord.Append sent, Outcome outcome) {
+        return outcome instanceof Outcome.Done done
+                ? new Reply.Appended(endOf(call, sent), done.unverified() ? true : null)
+                : Replies.of(outcome);
     }
 
     /** A post's offset is its date. */
