@@ -10,4 +10,8 @@ A shard also remembers the first row of each of its last 8,192 batches, which ta
 
 **Tests.** `RepeatsTest`, and `LongLifeTest.otherRowsInPlaceOfARecentBatchAreRefused`. The expected failure that it replaces was wrong: its "other" rows were the stored ones, without their cursor.
 
-**Left.** The libraries of 0.3 send no header that would tell them from a client of one's own. So on a connection, other batches without proof are still acknowledged as `unverified`, and so are all once a snapshot has lost the opening offset. `LongLifeTest` has that as an expected failure. A restored table has no hashes, so it answers `commit_forgotten` and not `offset_overlap`. A node of 0.3.0 that forwards a request still passes `unverified` on with 200.
+**A later narrowing (K101).** A library repeats a batch unchanged. So if the shard remembers the batch that holds the offset, and this one has another start, length or fingerprint in the same schema, it is no library's repeat, and gets `commit_forgotten` on a connection too.
+`LongLifeTest.otherRowsFromTheMiddleOfARecentBatchAreRefused` was the expected failure. The shard keeps each batch's offset and length for it, which takes 96 KiB more.
+One library case pays: a joined batch that was stored, lost its reply, and is then refused as too large by a smaller node is sent again in parts, which now fail with that error.
+
+**Left.** The libraries of 0.3 send no header that would tell them from a client of one's own. So on a connection, a batch in the place of a forgotten one is still acknowledged as `unverified`. Refusing it would fail those libraries' true repeats after a takeover. `LongLifeTest` has that as an expected failure. A restored table has no hashes, so it answers `commit_forgotten` and not `offset_overlap`. A node of 0.3.0 that forwards a request still passes `unverified` on with 200.

@@ -97,14 +97,29 @@ class LongLifeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "On a connection, nothing tells this writer from a library that repeats a batch",
-            withExceptions = MultipleFailuresError.class)
-    void otherRowsFromTheMiddleOfAnEarlierBatchAreRefused() {
+    void otherRowsFromTheMiddleOfARecentBatchAreRefused() {
         Client.Writer writer = story.open("job");
         for (int batch = 0; batch < 3; batch++) {
             story.await(writer.append(5));
         }
+
+        for (long offset : new long[] {1, 3, 4, 7, 9}) {
+            assertThat(sendAt(offset, "job", 6400)).isInstanceOf(Reply.Failure.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "On a connection, nothing tells this writer from a library that repeats a batch",
+            withExceptions = MultipleFailuresError.class)
+    void otherRowsInPlaceOfAForgottenBatchAreRefused() {
+        Client.Writer writer = story.open("job");
+        for (int batch = 0; batch < 3; batch++) {
+            story.await(writer.append(5));
+        }
+        story.cleanUp();
+        story.restartOwner();
+        story.rows();
 
         Reply reply = sendAt(3, "job", 6400);
 

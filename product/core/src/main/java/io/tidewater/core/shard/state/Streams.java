@@ -330,7 +330,7 @@ public final class Streams {
     }
 
     /**
-     * Judges a batch that lies wholly below the next offset. A library numbers its own batches, so its token and offset are proof
+     * Judges a batch that lies wholly below the next offset. A library numbers its own batches and repeats them unchanged, so its token and offset are proof
      * enough: it takes an unverified duplicate for stored, and the HTTP routes do not.
      */
     private static Verdict repeated(
@@ -339,13 +339,13 @@ public final class Streams {
         Likeness likeness = recent.include(stream, append)
                 ? Likeness.SAME
                 : likenessOf(append, entry, rowAt(stream, append.offset(), recent), schemas);
-        if (likeness == Likeness.UNKNOWN && append.offset() < stream.openedAt) {
+        if (likeness == Likeness.UNKNOWN && (append.offset() < stream.openedAt || recent.ruleOut(stream, append))) {
             return new Refused(refuse(
                     ErrorCode.COMMIT_FORGOTTEN,
                     append,
                     entry.name(),
-                    "has an earlier writer's rows from offset " + append.offset()
-                            + ", and cannot tell whether they are these. Nothing more was stored. Send new rows at offset "
+                    "already has rows from offset " + append.offset()
+                            + ", and cannot tell whether they are these. Nothing more was stored. If you sent these rows there before, carry on. Send new rows at offset "
                             + entry.nextOffset()));
         }
         if (likeness != Likeness.OTHER) {
