@@ -22,8 +22,11 @@ from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
 
 from conftest import running
 from engines import EVERY_TYPE, FULL_ROW, NULL_ROW, ids_of, recipe, rows_of
+from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, SecuredCluster, wait_for_start, wait_until
 from spark_cluster import SETTINGS, Spark
+from test_backup import held_at
+from test_stopped_table_restores import MONDAY, reads_rows, restore
 
 
 @pytest.fixture(scope="module")
@@ -277,6 +280,56 @@ def test_once_in_foreach_batch_takes_one_name_for_many_epochs(
     for epoch in range(4):
         store(spark.range(1), epoch)
     assert ids_of(client, "web.each") == [0, 1, 2, 3]
+
+
+def test_once_takes_no_new_querys_batches_for_those_of_one_whose_folder_was_deleted(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.renumbered", "id long")
+
+    def run(number: int) -> None:
+        def store(frame: DataFrame, epoch: int) -> None:
+            write(frame, once=f"clicks-{epoch}").save("web.renumbered")
+
+        (tmp_path / f"source-{number}").mkdir(exist_ok=True)
+        (tmp_path / f"source-{number}/0.json").write_text(json.dumps({"id": number}))
+        files = spark.readStream.schema("id long").json(str(tmp_path / f"source-{number}"))
+        writer = files.writeStream.foreachBatch(store).trigger(availableNow=True)
+        writer.start(checkpointLocation=str(tmp_path / "folder")).awaitTermination()
+
+    run(0)
+    for commit in (tmp_path / "folder/commits").iterdir():
+        commit.unlink()
+    run(0)
+    shutil.rmtree(tmp_path / "folder")
+    with pytest.raises(Exception, match="from another query"):
+        run(1)
+    assert ids_of(client, "web.renumbered") == [0]
+
+    client.delete_transaction("web.renumbered", client.list_transactions("web.renumbered")[0].name)
+    run(1)
+    assert ids_of(client, "web.renumbered") == [0, 1]
+
+
+def test_once_does_not_take_a_half_restored_table_for_one_that_has_the_write(
+    spark: SparkSession, frail: FrailCluster
+) -> None:
+    def store() -> None:
+        write(spark.range(0), url=frail.urls[0], once="monday").save("shop.orders")
+
+    frail.start_nodes()
+    frail.run("table", "create", "shop.orders", "--columns", "id long")
+    write(spark.range(1), url=frail.urls[0], once="monday").save("shop.orders")
+    frail.run("backup", "--to", MONDAY)
+    frail.run("table", "drop", "shop.orders", "--yes")
+    with held_at(frail, reads_rows, *restore(MONDAY)) as killed:
+        killed.kill()
+        killed.communicate()
+
+    with pytest.raises(Exception, match="until its restore has finished"):
+        store()
+    frail.run(*restore(MONDAY))
+    store()
 
 
 def write_while_names_move(spark: SparkSession, client: tidewater.Client, table: str, marks: Path, **more: str) -> None:

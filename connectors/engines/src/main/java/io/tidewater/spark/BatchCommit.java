@@ -41,20 +41,23 @@ record BatchCommit(
     public void commit(WriterCommitMessage[] messages) {
         Once note = once == null
                 ? new Once("spark/" + UUID.randomUUID(), null)
-                : Once.of(once, SparkSession.active().sparkContext().getLocalProperty("streaming.sql.batchId"));
+                : Once.of(once, localProperty("streaming.sql.batchId"));
+        String query = localProperty("sql.streaming.queryId");
         try (Tidewater client = target.connect()) {
-            if (once != null && Once.isNotedAnywhere(once, client, target.table())) {
-                warnOfRepeat();
-                return;
-            }
+            // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
             var holder = new Holder(client, target.table(), note.name());
             try {
-                if (note.isIn(holder.cursor())) {
-                    warnOfRepeat();
+                if (note.isFromAnotherQuery(holder.cursor(), query)) {
+                    throw Target.refusal(target + " has the write \"" + once + "\" from another query, as after its"
+                            + " checkpoint folder was deleted, so these may be other rows. To store them, change the"
+                            + " text, or delete the transaction " + note.name());
+                } else if (once != null
+                        && (note.isIn(holder.cursor()) || Once.isNotedAnywhere(once, client, target.table()))) {
+                    LOG.warn("{} already has the write \"{}\", so this one is not stored", target, once);
                 } else {
                     holder.publish(
                             Tasks.outputs(messages),
-                            note.addedTo(holder.cursor()),
+                            note.addedTo(holder.cursor(), query),
                             columns.checked(replace, holder.table()));
                 }
             } finally {
@@ -65,8 +68,8 @@ record BatchCommit(
         }
     }
 
-    private void warnOfRepeat() {
-        LOG.warn("{} already has the write \"{}\", so this one is not stored", target, once);
+    private static @Nullable String localProperty(String name) {
+        return SparkSession.active().sparkContext().getLocalProperty(name);
     }
 
     /** Failing here would have the caller write stored rows again. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table notes that it has the write with some text. Most texts get a transaction's name of their own. Those of a query's
- * epochs would use the names up, so they share one, whose cursor has a bit for each.
+ * epochs would use the names up, so they share one, whose cursor has a bit for each, and then the id of the first query to write one.
  *
  * @param bit is null if the name is this write's alone
  */
@@ -56,16 +56,27 @@ record Once(String name, @Nullable Integer bit) {
         return cursor != null && (bit == null || bitsOf(cursor).get(bit));
     }
 
-    String addedTo(@Nullable String cursor) {
+    /** A new query counts its epochs from 0 again, so the same text may stand for other rows. */
+    boolean isFromAnotherQuery(@Nullable String cursor, @Nullable String query) {
+        String first = queryOf(cursor);
+        return bit != null && isIn(cursor) && first != null && query != null && !first.equals(query);
+    }
+
+    String addedTo(@Nullable String cursor, @Nullable String query) {
         if (bit == null) {
             return "done";
         }
         BitSet bits = cursor == null ? new BitSet() : bitsOf(cursor);
         bits.set(bit);
-        return Base64.getEncoder().encodeToString(bits.toByteArray());
+        String first = queryOf(cursor) == null ? query : queryOf(cursor);
+        return Base64.getEncoder().encodeToString(bits.toByteArray()) + (first == null ? "" : " " + first);
+    }
+
+    private static @Nullable String queryOf(@Nullable String cursor) {
+        return cursor == null || !cursor.contains(" ") ? null : cursor.substring(cursor.indexOf(' ') + 1);
     }
 
     private static BitSet bitsOf(String cursor) {
-        return BitSet.valueOf(Base64.getDecoder().decode(cursor));
+        return BitSet.valueOf(Base64.getDecoder().decode(cursor.split(" ", 2)[0]));
     }
 }
