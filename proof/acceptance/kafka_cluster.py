@@ -50,7 +50,7 @@ class Kafka:
         wait_for_start([self.processes["broker"]], lambda: "Kafka Server started" in log.read_text(), "Kafka", log)
         self._launch("client", "-Xlog:disable", str(FOLDER / "Topics.java"), self.address, piped=True)
 
-    def start_worker(self, name: str) -> str:
+    def start_worker(self, name: str, more: dict[str, object] | None = None) -> str:
         """Gives the address of its REST API."""
         address = f"127.0.0.1:{free_port()}"
         settings: dict[str, object] = {
@@ -67,6 +67,7 @@ class Kafka:
             "scheduled.rebalance.max.delay.ms": 0,
             "consumer.session.timeout.ms": 10_000,
             "consumer.metadata.max.age.ms": 5000,
+            **(more or {}),
         }
         for kind in ("config", "offset", "status"):
             settings |= {f"{kind}.storage.topic": f"connect-{kind}", f"{kind}.storage.replication.factor": 1}

@@ -215,3 +215,52 @@ def test_an_aborted_record_is_left_out_by_default(secured: SecuredCluster, kafka
             ids_once_there(first + 1)
 
         assert ids_once_there(0) == [0, 11, 12, 20, 21, 22]
+
+
+def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: SecuredCluster, kafka: Kafka) -> None:
+    def change(before: int | None, after: object) -> tuple[int, str]:
+        number = {"field": "n", "type": "int64", "optional": True, "default": 7}
+        fields = [
+            {"field": "before", "type": "struct", "fields": [number]},
+            {"field": "after", "type": "struct", "fields": [number, {"field": "id", "type": "string"}]},
+        ]
+        payload = {"before": {"n": before}, "after": {"n": 7, "id": after}}
+        return 0, json.dumps({"schema": {"type": "struct", "fields": fields}, "payload": payload})
+
+    def ids_once_there(last: str) -> list[str]:
+        wait_until(lambda: last in client.scan("web.clicks").to_arrow()["id"].to_pylist(), f"record {last}")
+        return sorted(client.scan("web.clicks").to_arrow()["id"].to_pylist())
+
+    shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)
+    secured.create("web.clicks", "id string, n long")
+    kafka.ask("create", "clicks", 1)
+    worker = kafka.start_worker("first", {"value.converter.replace.null.with.default": "false"})
+    settings = {
+        "connector.class": "io.tidewater.kafka.TidewaterSinkConnector",
+        "topics": "clicks",
+        "tidewater.url": secured.env["TIDEWATER_URL"],
+        "tidewater.token": TOKEN,
+        "tidewater.ca.file": str(secured.ca_file),
+        "tidewater.kafka.bootstrap.servers": kafka.address,
+        "tidewater.table": "web.clicks",
+        "key.converter": "org.apache.kafka.connect.storage.StringConverter",
+        "errors.tolerance": "all",
+        "transforms": "after,there,back",
+        "transforms.after.type": "org.apache.kafka.connect.transforms.ExtractField$Value",
+        "transforms.after.field": "after",
+        "transforms.there.type": "org.apache.kafka.connect.transforms.Cast$Value",
+        "transforms.there.spec": "id:int64",
+        "transforms.back.type": "org.apache.kafka.connect.transforms.Cast$Value",
+        "transforms.back.spec": "id:string",
+    }
+    with tidewater.connect(secured.env["TIDEWATER_URL"], token=TOKEN, ca_file=secured.ca_file) as client:
+        kafka.ask("send", "clicks", [change(None, "0"), change(1, "x"), change(1, "2")])
+        ask_worker(worker, "PUT", "/connectors/web/config", settings)
+        assert ids_once_there("2") == ["0", "2"]
+
+        ask_worker(worker, "PUT", "/connectors/web/stop")
+        ask_worker(worker, "DELETE", "/connectors/web/offsets")
+        ask_worker(worker, "PUT", "/connectors/web/config", settings | {"transforms": "after"})
+        ask_worker(worker, "PUT", "/connectors/web/resume")
+        assert ids_once_there("x") == ["0", "2", "x"]
+    assert "This release of Connect hides" not in (kafka.directory / "first.log").read_text()

@@ -11,4 +11,12 @@ It puts nulls back by their path. If a transform has moved a field that holds it
 
 **Cost.** Such records are parsed twice. A misfit is refused even if a transform would have dropped its field.
 
-**Left.** A cursor keeps 200 gaps, so `aResetStoresDeadLettersFromAnyNumberOfPlaces` is expected to fail. Records that a converter or a transform drops never reach the sink, and leave no gap. Nor did 0.3 note any.
+**Left.** A cursor keeps 200 gaps, so `aResetStoresDeadLettersFromAnyNumberOfPlaces` is expected to fail. Release 0.3 noted none.
+Any subset of n records may have been refused, so the note needs n bits, and it must change in one step with the rows. A cursor is the only thing that does, and it is bounded. These ways round that were weighed:
+
+| way | why not |
+| --- | --- |
+| Go on in a new stream when a cursor is full | A hundred dead letters a second would use up the tablet's 100,000 streams in under three days, for all its writers |
+| Judge each record again by the schema of its day | A changed transform makes stored records look refused, and they are stored twice |
+| Read the dead-letter topic | It is optional, and also holds records that were stored later |
+| Fail the reset | It brings no row back, and keeps the other tables from being refilled |

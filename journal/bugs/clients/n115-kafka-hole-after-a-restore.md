@@ -15,5 +15,8 @@ and says what to do. See [the decision](../../decisions/clients/kafka-cursors-de
 **Over 200 tables.** A commit lists 200 tables for each partition. If another was dropped and made again, its next record put the earlier ones out of any reset's reach. Its cursor now notes them among its [gaps](../../decisions/clients/kafka-cursors-keep-gaps.md).
 `aTableThatWasMadeAgainIsFilledThoughTwoHundredOthersWereWrittenSince` failed before. The task does not stop for such a table, since telling it from a new one would take a reading of the whole partition for each new table.
 
-**Left.** If such a table alone is restored, and Kafka no longer has its records, nothing stops either. It looks like any quiet table, and stopping for those would stop every such connector. The whole list would need a home in Kafka that is larger than a commit.
-`aLossThatKafkaCannotFillStopsTheTaskThoughTwoHundredOtherTablesWereWrittenSince` is expected to fail.
+If such a table was restored, and Kafka no longer had its records, it looked like any quiet table. Its cursor now [shows the restore](../../decisions/clients/kafka-cursors-are-stamped.md), and the task stops.
+`aLossThatKafkaCannotFillStopsTheTaskThoughTwoHundredOtherTablesWereWrittenSince` failed before.
+
+**Left.** A table that was made again has no cursor to stamp, and Kafka may have deleted its earlier records. Then only the commit can tell it from a new table, and 4,096 characters cannot tell apart all sets of names.
+A filter of hashes would stop tasks at new tables by mistake. `aTableThatWasMadeAgainStopsTheTaskThoughTwoHundredOthersWereWrittenSince` is expected to fail.

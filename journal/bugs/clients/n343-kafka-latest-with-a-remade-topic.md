@@ -13,5 +13,5 @@ It cannot start over by itself, since a mirror's topic looks the same and would 
 
 **Tests.** `ConnectLoopTest.aTopicThatIsMadeAgainIsStoredWholeByAConnectorThatStartsAtTheEnd` and `SinkTest.aConnectorThatStartsAtTheEndStopsAtATopicThatWasMadeAgainWhileItWasAway` failed before.
 
-If the task is newer and the table never had a record of the old topic, `latest` applies as at a first start.
-`SinkTest` has that as an expected failure.
+**Other tables.** A newer task looked only in the record's own table, which may never have had the old topic. If fields or transforms choose tables, it now lists the streams of every table that the template can name, once.
+`SinkTest.aConnectorThatStartsAtTheEndSkipsNothingOfARemadeTopicThatFeedsAnotherTable` failed before, and now expects the stop. If no table has a record of the old topic, nothing tells this from a first start.

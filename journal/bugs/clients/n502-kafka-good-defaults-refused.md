@@ -6,9 +6,10 @@ The fix of [K104](k104-kafka-resets-and-declared-json.md) caused it, so no relea
 
 **Cause.** A sink cannot see the worker's settings. It took every null in the bytes as replaced, and so doubted each default that a transform had moved.
 
-**Fix.** If such a field is still null after conversion, the converter replaces none, and nothing is refused. The field's name must match, since `Flatten` makes nulls of its own.
+**A first fix** looked for a null that had survived the conversion. It failed if the transform dropped every such null.
 
-**Test.** `SinkTest.aMovedDefaultIsStoredBesideANullThatTheConverterKept` failed before.
+**Fix.** The sink [asks the worker's converter](../../decisions/clients/kafka-sink-looks-into-the-worker.md). If that keeps nulls, and the record's bytes hold a default of their own, nothing is refused.
+The second condition stays because transforms such as `Flatten` also turn nulls into defaults.
 
-**Left.** If the transform drops or renames every such null, the record is still refused. Naming the converter and its setting in the connector avoids that. Undoing the refusal would store defaults for nulls in silence, which is worse.
-`aMovedDefaultIsStoredThoughATransformDroppedTheNullThatTheConverterKept` is expected to fail.
+**Tests.** In `SinkTest`, `aMovedDefaultIsStoredBesideANullThatTheConverterKept` and `aMovedDefaultIsStoredThoughATransformDroppedTheNullThatTheConverterKept` failed before.
+So did `test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do`, on a real worker.

@@ -6,12 +6,11 @@ Fifty records are refused, and a backup is made. A reset then stores them, and t
 
 **Cause.** Filling a gap does not move a cursor, and a commit noted only the cursor's offset.
 
-**Fix.** If a table's records were read again, the commit also notes where its cursor stood, and how many offsets were left in gaps. A table that is back there with more, or before it with any, stops the task.
-Stopping at every restored table with a gap was rejected: one dead letter would do it, and a cursor that had not moved would go unseen.
+**A first fix** noted filled gaps in the commit. The notes had room for about 100 tables, setting the offsets erased them, and a task could die before it wrote them.
 
-**Test.** Both cases of `SinkTest.aRestoreThatReopensAGapStopsEveryTaskUntilAReset` failed before.
+**Fix.** The cursor itself [shows that it has been through a repair](../../decisions/clients/kafka-cursors-are-stamped.md), and whether the offsets were set or reset since it was written. If both hold and it has gaps, the task stops.
+
+**Tests.** In `SinkTest`, `aRestoreThatReopensAGapStopsEveryTaskUntilAReset` failed before the first fix, and `aRestoreThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince` before the second.
+`gapsThatNothingHasFilledStopNoTaskAfterARestore` guards the plain case.
 
 **Cost.** After a restore, a task may stop for gaps that were never filled.
-
-**Left.** The notes get the room that a commit's list of tables leaves, which is enough for about 100 tables of a partition. Setting the offsets erases them, and a task that is killed before it commits may not write them. A reset stores the rows in each case.
-`aRestoreThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince` is expected to fail.

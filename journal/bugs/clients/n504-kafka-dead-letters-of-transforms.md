@@ -6,7 +6,11 @@ A wrong `Cast` sends a record to the dead-letter topic. The transform is removed
 
 **Cause.** The record never reaches the sink, so it leaves no gap in a cursor.
 
-**Open.** No code was tried. To the sink, its offset looks like a transaction's marker or a filtered record. Gaps for all of those would [use up the room](../../decisions/clients/kafka-cursors-keep-gaps.md) that the sink's own refusals need.
-The record is still in the dead-letter topic, and can be sent again.
+**Fix.** The sink [joins the worker's error reporters](../../decisions/clients/kafka-sink-looks-into-the-worker.md), learns each such offset, and notes a gap as for a record without a table.
 
-**Test.** `SinkTest.aResetStoresADeadLetterOfATransform` is expected to fail.
+**Rejected.** A gap for every missing offset, or for those of a poll in which Connect counted a failure. Markers and filtered records would [use up the room](../../decisions/clients/kafka-cursors-keep-gaps.md).
+
+**Tests.** `ConnectLoopTest.aResetStoresWhatATransformRefusedBeforeAndAfterRestarts` runs Connect's own loop. It replaces an expected failure that only hid a record from the sink, as a filter does.
+`test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do` uses a wrong `Cast` on a real worker.
+
+**Cost.** These refusals share a cursor's 200 gaps.

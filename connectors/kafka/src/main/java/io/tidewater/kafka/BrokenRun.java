@@ -17,7 +17,7 @@ abstract sealed class BrokenRun extends ConnectException {
 
         final long cursor;
 
-        /** Its cursor is known to have been higher. */
+        /** Its cursor is known to have been higher, or has come through a restore or an accepted loss. */
         final boolean wentBack;
 
         TableIsBehind(TableName table, long cursor, boolean wentBack) {
@@ -33,6 +33,15 @@ abstract sealed class BrokenRun extends ConnectException {
 
         OffsetsReused() {
             super("an unclean leader election may have given earlier offsets to new records");
+        }
+    }
+
+    /** The consumer and the admin client know a topic by different ids, so either has heard from a broker that lags. */
+    static final class AnotherTopic extends BrokenRun {
+        private static final long serialVersionUID = 1;
+
+        AnotherTopic() {
+            super("the brokers in " + SinkSettings.BROKERS + " give another id for its topic than the consumer has");
         }
     }
 

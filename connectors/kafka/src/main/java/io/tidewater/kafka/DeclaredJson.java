@@ -3,12 +3,10 @@ package io.tidewater.kafka;
 import io.tidewater.api.rows.BadRowException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.connect.data.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +15,34 @@ import org.jspecify.annotations.Nullable;
  * value of another kind as zero, false or null, and replaces a null by its field's default.
  */
 final class DeclaredJson {
-    /** The names of the fields that have a default, and are null in the record's bytes. */
-    private final Set<String> nullFields = new HashSet<>();
+    /** What becomes of a null whose field has a default. */
+    enum Nulls {
+        /** The connector has said. */
+        AS_CHOSEN,
+        /** The converter keeps it, though a transform may not. */
+        KEPT,
+        REPLACED
+    }
 
-    /** One of those is still null, so the converter replaces none. */
-    private boolean keptNull;
+    private final Nulls nulls;
 
-    private DeclaredJson() {}
+    /** In the record's bytes, some field that has a default is null. */
+    private boolean hasNull;
+
+    /** There, some field has its default, or is left out. */
+    private boolean hasDefault;
+
+    private DeclaredJson(Nulls nulls) {
+        this.nulls = nulls;
+    }
 
     /** Throws unless the payload fits its schema. */
-    static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, boolean restoresNulls) {
-        var json = new DeclaredJson();
+    static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, Nulls nulls) {
+        var json = new DeclaredJson(nulls);
         json.check(envelope.get("schema"), envelope.get("payload"));
-        if (!json.nullFields.isEmpty() && restoresNulls) {
-            json.keptNull = json.hasKeptNull(schema, values);
-            return json.withNulls(schema, values, envelope.get("payload"));
-        }
-        return values;
+        return json.hasNull && nulls != Nulls.AS_CHOSEN
+                ? json.withNulls(schema, values, envelope.get("payload"))
+                : values;
     }
 
     private void check(@Nullable Object declared, @Nullable Object value) {
@@ -41,11 +50,10 @@ final class DeclaredJson {
             return;
         }
         if (value == null) {
-            if (schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"))) {
-                nullFields.add(String.valueOf(schema.get("field")));
-            }
+            hasNull |= schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"));
             return;
         }
+        hasDefault |= value.equals(schema.get("default"));
         String type = String.valueOf(schema.get("type"));
         if (!fits(type, value)) {
             throw new BadRowException((value instanceof JsonNumber ? value : "the value") + " does not fit " + type
@@ -76,6 +84,7 @@ final class DeclaredJson {
                 check(field, members.get(name));
             } else {
                 ((Map<String, @Nullable Object>) members).put(name, field.get("default"));
+                hasDefault |= field.get("default") != null;
             }
         } catch (BadRowException bad) {
             throw bad.within(name);
@@ -95,17 +104,6 @@ final class DeclaredJson {
             case "array" -> value instanceof List;
             default -> true;
         };
-    }
-
-    private boolean hasKeptNull(Schema schema, @Nullable Object value) {
-        if (value instanceof Map<?, ?> members && schema.type() == Schema.Type.STRUCT) {
-            return schema.fields().stream()
-                    .anyMatch(field -> members.get(field.name()) == null
-                            ? field.schema().defaultValue() != null && nullFields.contains(field.name())
-                            : hasKeptNull(field.schema(), members.get(field.name())));
-        }
-        return value instanceof List<?> elements
-                && elements.stream().anyMatch(element -> hasKeptNull(schema.valueSchema(), element));
     }
 
     private Map<?, ?> withNulls(Schema schema, Map<?, ?> members, @Nullable Object original) {
@@ -128,7 +126,7 @@ final class DeclaredJson {
         if (value != null
                 && schema.isOptional()
                 && Objects.deepEquals(value, ConnectTypes.valueOf(schema, schema.defaultValue()))) {
-            if (!found && !keptNull) {
+            if (!found && !(nulls == Nulls.KEPT && hasDefault)) {
                 throw new BadRowException(
                         "this default may stand for a null. In the connector, name value.converter and set "
                                 + SinkSettings.REPLACE_NULL + " to false");

@@ -26,7 +26,7 @@ final class Gaps {
         for (int i = 1; i < words.length; i++) {
             if (words[i].equals(INCOMPLETE)) {
                 gaps.incomplete = true;
-            } else {
+            } else if (!words[i].startsWith(Stamp.SIGN)) {
                 String[] parts = words[i].split("[+]", 2);
                 long from = Long.parseLong(parts[0]);
                 gaps.ends.put(from, from + Long.parseLong(parts[1]));
@@ -39,11 +39,9 @@ final class Gaps {
         return incomplete;
     }
 
-    /** How many offsets they cover. */
-    long size() {
-        return ends.entrySet().stream()
-                .mapToLong(gap -> gap.getValue() - gap.getKey())
-                .sum();
+    /** Is {@link Long#MAX_VALUE} if there are none. */
+    long first() {
+        return ends.isEmpty() ? Long.MAX_VALUE : ends.firstKey();
     }
 
     boolean contains(long offset) {

@@ -25,23 +25,20 @@ final class Ledger {
         END
     }
 
-    /** Gaps are filled without moving the cursor. At most {@code left} offsets were in gaps when it last stood {@code at} this. */
-    record Refill(Cursor at, long left) {}
-
     /** At most 19 characters each, where brokers allow a commit 4,096. */
     private static final int MOST_WRITTEN_TABLES = 200;
-
-    /** Leaves room for the rest of a commit. */
-    private static final int MOST_CHARACTERS = 3_900;
 
     private static final int RADIX = Character.MAX_RADIX;
 
     private final Map<String, Long> offsets = new HashMap<>();
-    private final Map<String, Refill> refills = new HashMap<>();
 
     /** No table that is not listed had a record from this offset on. */
     private long unlisted;
 
+    /** Kafka had deleted the records before it when the sink went back for a table that is not listed. */
+    private long expired;
+
+    private String id = keyOf(UUID.randomUUID().toString());
     private final Origin origin;
     private final long start;
     private long straysBefore;
@@ -61,18 +58,25 @@ final class Ledger {
             ledger = new Ledger(Origin.valueOf(head[1]), Long.parseLong(head[2], RADIX));
             ledger.straysBefore = Long.parseLong(head[3], RADIX);
         }
+        if (head.length > 4) {
+            ledger.expired = Long.parseLong(head[4], RADIX);
+            ledger.id = head[5];
+        }
         ledger.unlisted = Long.parseLong(head[0], RADIX);
         // A table that has dropped off the list may have been made again since.
         ledger.straysBefore = Math.max(ledger.straysBefore, ledger.unlisted);
         for (int i = 2; i < words.length; i += 2) {
-            String[] parts = words[i].split(";", -1);
-            if (parts.length == 1) {
+            // Builds before 0.4.0's release wrote other notes here too.
+            if (!words[i].contains(";")) {
                 ledger.offsets.put(words[i - 1], Long.parseLong(words[i], RADIX));
-            } else {
-                ledger.refills.put(words[i - 1], new Refill(Cursor.parse(parts[0]), Long.parseLong(parts[1], RADIX)));
             }
         }
         return ledger;
+    }
+
+    /** It lasts until the offsets are set or reset. */
+    String id() {
+        return id;
     }
 
     Origin origin() {
@@ -86,10 +90,6 @@ final class Ledger {
     /** Records before it go only to a table that is known to have lost some. */
     long skippedBefore() {
         return origin == Origin.CHOSEN || origin == Origin.MIRROR ? start : 0;
-    }
-
-    long mirroredBefore() {
-        return origin == Origin.MIRROR ? start : 0;
     }
 
     /** From this offset on, every record has reached its table. */
@@ -106,8 +106,8 @@ final class Ledger {
     }
 
     /** A table whose cursor has come this far lacks nothing. */
-    long offsetOf(TableName table) {
-        return offsets.getOrDefault(keyOf(table), unlisted);
+    long offsetOf(TableName table, boolean wasRepaired) {
+        return offsets.getOrDefault(keyOf(table), wasRepaired ? Math.max(unlisted, expired) : unlisted);
     }
 
     void put(TableName table, long offset) {
@@ -116,15 +116,9 @@ final class Ledger {
         }
     }
 
-    void putRefill(TableName table, Refill refill) {
-        refills.put(keyOf(table), refill);
-    }
-
-    boolean mayHaveLostRefill(TableName table, Cursor cursor, long gaps) {
-        Refill refill = refills.get(keyOf(table));
-        return refill != null
-                && !cursor.isAfter(refill.at())
-                && gaps > (cursor.equals(refill.at()) ? refill.left() : 0);
+    /** Whether each of the table's records from this offset on is still to come. */
+    boolean isYetToOffer(TableName table, long offset) {
+        return origin == Origin.CHOSEN && start <= offset && !lists(table) && Math.max(unlisted, expired) == 0;
     }
 
     /** Every record from this offset on will be read again. A table that had a cursor is still expected to have one. */
@@ -134,17 +128,18 @@ final class Ledger {
     }
 
     /** For when all that Kafka still has will be read again. */
-    void forgetUnlisted() {
+    void forgetUnlistedBefore(long earliest) {
+        expired = Math.max(expired, Math.min(unlisted, earliest));
         unlisted = 0;
     }
 
     /** 41 bits, which are eight characters. */
-    private static String keyOf(TableName table) {
-        long hash = UUID.nameUUIDFromBytes(table.toString().getBytes(UTF_8)).getLeastSignificantBits();
+    static String keyOf(Object name) {
+        long hash = UUID.nameUUIDFromBytes(name.toString().getBytes(UTF_8)).getLeastSignificantBits();
         return Long.toString(hash & ((1L << 41) - 1), RADIX);
     }
 
-    /** Lists the tables that were written last, and then as many of their refills as fit. */
+    /** Lists the tables that were written last. */
     @Override
     public String toString() {
         List<Map.Entry<String, Long>> latestFirst = offsets.entrySet().stream()
@@ -155,15 +150,10 @@ final class Ledger {
                 : 0;
         var text = new StringBuilder(Long.toString(Math.max(unlisted, leftOut), RADIX));
         text.append(";" + origin + ";" + Long.toString(start, RADIX) + ";" + Long.toString(straysBefore, RADIX));
+        text.append(";" + Long.toString(expired, RADIX) + ";" + id);
         latestFirst.stream()
                 .limit(MOST_WRITTEN_TABLES)
                 .forEach(table -> text.append(',' + table.getKey() + '=' + Long.toString(table.getValue(), RADIX)));
-        for (var table : latestFirst) {
-            Refill refill = refills.get(table.getKey());
-            if (refill != null && text.length() < MOST_CHARACTERS) {
-                text.append(',' + table.getKey() + '=' + refill.at() + ';' + Long.toString(refill.left(), RADIX));
-            }
-        }
         return text.toString();
     }
 }

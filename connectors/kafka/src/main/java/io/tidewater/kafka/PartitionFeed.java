@@ -1,7 +1,6 @@
 package io.tidewater.kafka;
 
 import io.tidewater.api.rows.BadRowException;
-import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.stream.StreamWriter;
 import java.util.ArrayDeque;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -37,6 +35,8 @@ final class PartitionFeed {
 
     private record Flight(Place from, long bytes, CompletableFuture<Void> stored) {}
 
+    private record Opened(StreamWriter writer, long mirroredBefore) {}
+
     private final TopicPartition partition;
     private final Intake intake;
     private final Ledger ledger;
@@ -44,10 +44,10 @@ final class PartitionFeed {
     private final Place first;
     private final Strays strays;
     private final @Nullable Uuid topicId;
-    private final String streamPrefix;
+    private final EarlierTopics earlierTopics;
     private final Destination destination;
     private final DeadLetters deadLetters;
-    private final Map<TableName, CompletableFuture<StreamWriter>> opening = new HashMap<>();
+    private final Map<TableName, CompletableFuture<Opened>> opening = new HashMap<>();
     private final Map<TableName, TableFeed> feeds = new HashMap<>();
     private final Set<TableFeed> unsent = new LinkedHashSet<>();
     private final Deque<Flight> flights = new ArrayDeque<>();
@@ -65,7 +65,12 @@ final class PartitionFeed {
 
     /** The topic's id must be from before any of the run is fetched. */
     PartitionFeed(
-            TopicPartition partition, Bookmark start, Intake intake, Destination destination, DeadLetters deadLetters) {
+            TopicPartition partition,
+            Bookmark start,
+            Intake intake,
+            Destination destination,
+            EarlierTopics earlierTopics,
+            DeadLetters deadLetters) {
         this.partition = partition;
         this.intake = intake;
         this.topicId = start.topicId();
@@ -74,7 +79,7 @@ final class PartitionFeed {
         this.next = start.place();
         this.first = start.place();
         this.strays = new Strays(ledger, Math.max(first.passed().offset(), reached.offset()));
-        this.streamPrefix = "kafka:" + destination.settings().connector() + ":" + partition.topic() + "-";
+        this.earlierTopics = earlierTopics;
         this.destination = destination;
         this.deadLetters = deadLetters;
     }
@@ -127,8 +132,13 @@ final class PartitionFeed {
     }
 
     /** For a record that is refused before it reaches a table. It comes before any later record is added. */
-    void addStray(SinkRecord record) {
-        strays.add(record.originalKafkaOffset());
+    void addStray(long offset) {
+        strays.add(offset);
+    }
+
+    /** A converter may refuse records without end. */
+    void tookNothing() {
+        strays.tookUpTo(Long.MAX_VALUE);
     }
 
     /** Each record up to this one is now with its table or reported. */
@@ -153,28 +163,34 @@ final class PartitionFeed {
                 opening.computeIfAbsent(
                         table,
                         name -> destination
-                                .open(name, streamPrefix + partition.partition() + ":" + topicId, neverReached(own))
-                                .thenCompose(this::unlessTopicWasReplaced));
+                                .open(name, earlierTopics.streamOf(partition, topicId), neverReached(own))
+                                .thenCompose(this::lookForEarlierTopics));
             }
         });
     }
 
-    /** Starting at the end skips a new topic's first records, whereas starting over would double a mirror's. */
-    private CompletableFuture<StreamWriter> unlessTopicWasReplaced(StreamWriter writer) {
-        if (ledger.origin() != Ledger.Origin.END || ledger.start() == 0 || writer.cursor() != null) {
-            return CompletableFuture.completedFuture(writer);
+    /**
+     * The records before the start may be a mirror's copies of stored ones, or the first of a topic that was made again. So they
+     * leave no gap if an operator chose the start, and the task stops if nobody did.
+     */
+    private CompletableFuture<Opened> lookForEarlierTopics(StreamWriter writer) {
+        TableName table = writer.table().name();
+        if (writer.cursor() != null || ledger.start() == 0 || ledger.origin() == Ledger.Origin.MIRROR) {
+            long mirroredBefore = ledger.origin() == Ledger.Origin.MIRROR ? ledger.start() : 0;
+            return CompletableFuture.completedFuture(new Opened(writer, mirroredBefore));
+        } else if (ledger.origin() != Ledger.Origin.END) {
+            return earlierTopics
+                    .findIn(table, partition.topic(), topicId)
+                    .thenApply(holder -> new Opened(writer, holder.isPresent() ? ledger.start() : 0));
         }
-        var ofAnother = Pattern.compile(Pattern.quote(streamPrefix) + "[0-9]+:(?!" + topicId + "$)[^:]+")
-                .asMatchPredicate();
-        return destination.client().streams().list(writer.table().name()).thenApply(streams -> {
-            if (streams.stream().map(StreamState::name).anyMatch(ofAnother)) {
-                throw new ConnectException(
-                        writer.table().name() + " has records of an earlier topic called " + partition.topic()
-                                + ", and auto.offset.reset would skip this one's before offset " + ledger.start()
-                                + " of " + partition
-                                + ". Set the connector's offsets to 0 to store them, or to where it should go on");
+        return earlierTopics.findAnywhere(table, partition.topic(), topicId).thenApply(holder -> {
+            if (holder.isPresent()) {
+                throw new ConnectException(holder.get() + " has records of an earlier topic called "
+                        + partition.topic() + ", and auto.offset.reset would skip this one's before offset "
+                        + ledger.start() + " of " + partition
+                        + ". Set the connector's offsets to 0 to store them, or to where it should go on");
             }
-            return writer;
+            return new Opened(writer, 0);
         });
     }
 
@@ -198,15 +214,18 @@ final class PartitionFeed {
         TableFeed feed = feeds.get(table);
         if (feed == null) {
             try {
+                Opened opened = Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater");
                 feed = new TableFeed(
-                        Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater"),
+                        opened.writer(),
                         destination,
                         deadLetters,
                         strays,
-                        reached);
+                        ledger.id(),
+                        reached,
+                        opened.mirroredBefore());
             } catch (BadRowException noTable) {
                 opening.remove(table);
-                rows.forEach(row -> addStray(row.record()));
+                rows.forEach(row -> addStray(row.record().originalKafkaOffset()));
                 neverReached(rows).forEach(row -> deadLetters.report(row.record(), noTable));
                 return 0;
             }
@@ -215,8 +234,8 @@ final class PartitionFeed {
                 feed.abandon();
                 return 0;
             }
-            requireRefilledRecords(table, feed);
-            requireEarlierRecords(table, feed.stored());
+            requireEarlierRecords(table, feed.stored(), feed.wasRepaired());
+            requireKnownGaps(table, feed);
             feeds.put(table, feed);
         }
         requireKnownFate(table, feed.stored(), rows);
@@ -238,32 +257,36 @@ final class PartitionFeed {
                     table + " lacks records of " + partition + " between the offsets " + cursor.offset() + " and "
                             + ledger.start()
                             + (isOld ? ", and release 0.3 did not note" : ", and an offset that was set does not show")
-                            + " whether they were skipped or stored. Reset the connector's"
-                            + " offsets to store them, or set this one to " + ledger.start() + " to leave them out");
+                            + " whether they were skipped or stored. " + howToStartOver()
+                            + " to store them, or set this one to " + ledger.start() + " to leave them out");
         }
     }
 
-    private void requireRefilledRecords(TableName table, TableFeed feed) {
-        if (ledger.mayHaveLostRefill(table, feed.stored(), feed.storedGaps())) {
+    private void requireKnownGaps(TableName table, TableFeed feed) {
+        if (feed.asksAboutGaps(ledger)) {
             throw new ConnectException(
                     table + " has gaps before offset " + feed.stored().offset() + " of " + partition
-                            + " that may have been filled before a restore. Reset the connector's offsets to store those"
-                            + " records, or set them to where it should go on");
+                            + " that may have been filled before a restore. " + howToStartOver()
+                            + " to store those records, or set them to where it should go on");
         }
     }
 
-    private void requireEarlierRecords(TableName table, Cursor cursor) {
+    private String howToStartOver() {
+        return destination.settings().howToStartOver();
+    }
+
+    private void requireEarlierRecords(TableName table, Cursor cursor, boolean wasRepaired) {
         long from = ledger.lists(table) ? cursor.offset() : Math.max(cursor.offset(), ledger.skippedBefore());
-        if (from >= ledger.offsetOf(table)) {
+        if (from >= ledger.offsetOf(table, wasRepaired)) {
             return;
         }
         if (!cursor.equals(Cursor.NONE)) {
-            throw new BrokenRun.TableIsBehind(table, from, ledger.lists(table));
+            throw new BrokenRun.TableIsBehind(table, from, ledger.lists(table) || wasRepaired);
         }
         // A stream that was deleted has left its rows, so reading again could double them.
         if (ledger.lists(table)) {
             throw new ConnectException(table + " had records of " + partition + ", but no longer has the stream that"
-                    + " counted them, as after a drop or a restore. Reset the connector's offsets to store them again,"
+                    + " counted them, as after a drop or a restore. " + howToStartOver() + " to store them again,"
                     + " or set them to where it should go on");
         }
     }
@@ -310,8 +333,10 @@ final class PartitionFeed {
     /** No record before its place is needed again, unless a table loses it. */
     Bookmark bookmark() {
         feeds.forEach((table, feed) -> {
-            ledger.put(table, feed.stored().offset());
-            feed.refill().ifPresent(refill -> ledger.putRefill(table, refill));
+            // Otherwise a reset that is cut short would seem to have come before the repair.
+            if (!feed.wasRepaired()) {
+                ledger.put(table, feed.stored().offset());
+            }
         });
         Place firstUnstored = flights.isEmpty()
                 ? Objects.requireNonNullElse(firstUnsent, next)

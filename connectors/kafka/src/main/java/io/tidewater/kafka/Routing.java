@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Names a record's table, by a template such as {@code web.${topic}} or {@code events.${value.kind}}. */
 final class Routing {
@@ -22,6 +23,7 @@ final class Routing {
     private final List<Optional<String>> blanks = new ArrayList<>();
 
     private final boolean hasDot;
+    private final Pattern names;
 
     Routing(String template) {
         int end = 0;
@@ -30,6 +32,7 @@ final class Routing {
             blanks.add(Optional.ofNullable(blank.group(1)));
         }
         texts.add(template.substring(end));
+        names = Pattern.compile(texts.stream().map(Pattern::quote).collect(Collectors.joining(".*")));
         String sample = String.join("x", texts);
         hasDot = sample.contains(".");
         if (!TableName.isValid(hasDot || blanks.isEmpty() ? sample : "x." + sample)) {
@@ -42,6 +45,10 @@ final class Routing {
     /** If so, a table that is wrong or missing is one record's fault, and otherwise the operator's. */
     boolean goesByValue() {
         return blanks.stream().anyMatch(Optional::isPresent);
+    }
+
+    boolean mayGive(TableName table) {
+        return names.matcher(table.toString()).matches();
     }
 
     TableName tableOf(String topic, Map<String, ?> values) {

@@ -46,15 +46,17 @@ final class Sink implements AutoCloseable {
             Map<TableName, List<Row>> rows, List<Map.Entry<SinkRecord, BadRowException>> refused, SinkRecord last) {}
 
     private final SinkTaskContext context;
+    private final Host host;
     private final Topics topics;
     private final Tidewater client;
     private final Destination destination;
+    private final EarlierTopics earlierTopics;
     private final DeadLetters deadLetters;
     private final Routing routing;
     private final LongSupplier nanos;
     private final long flushNanos;
     private final boolean checksCommits;
-    private final boolean restoresNulls;
+    private final DeclaredJson.Nulls nulls;
     private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
 
     /** Assigned partitions that have no feed yet. */
@@ -79,18 +81,31 @@ final class Sink implements AutoCloseable {
     /** Only what {@link #put} throws fails a task. */
     private @Nullable RuntimeException failure;
 
-    Sink(SinkSettings settings, SinkTaskContext context, Tidewater client, Topics topics, LongSupplier nanos) {
+    Sink(
+            SinkSettings settings,
+            SinkTaskContext context,
+            Host host,
+            Tidewater client,
+            Topics topics,
+            LongSupplier nanos) {
         this.nanos = nanos;
         sentNanos = nanos.getAsLong();
         this.context = context;
+        this.host = host;
         this.client = client;
         this.topics = topics;
         destination = new Destination(client.async(), settings);
+        earlierTopics = new EarlierTopics(client.async(), settings);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
         checksCommits = !settings.states(SinkSettings.ISOLATION);
-        restoresNulls = settings.restoresNulls();
+        nulls = settings.nulls(host);
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
+        host.onRefusal((partition, offset) -> {
+            if (feeds.containsKey(partition)) {
+                feedOf(partition).addStray(offset);
+            }
+        });
     }
 
     /** The brokers are asked later, since Connect would not repeat this call if they did not answer. */
@@ -130,6 +145,7 @@ final class Sink implements AutoCloseable {
             context.requestCommit();
             throw new RetriableException("waiting for Connect to say where it began to read " + partition);
         }
+        earlierTopics.forget();
         return Bookmark.at(topicId, Ledger.Origin.END, position);
     }
 
@@ -225,9 +241,15 @@ final class Sink implements AutoCloseable {
                         record -> new TopicPartition(record.originalTopic(), record.originalKafkaPartition())));
         for (TopicPartition partition : List.copyOf(feeds.keySet())) {
             on(partition, feed -> {
-                Intake.Ready ready = feed.seek() == Seek.MADE && (given.containsKey(partition) || feed.holdsRecords())
-                        ? feed.receive(given.getOrDefault(partition, List.of()))
-                        : null;
+                if (feed.seek() != Seek.MADE || !(given.containsKey(partition) || feed.holdsRecords())) {
+                    feed.tookNothing();
+                    return;
+                }
+                Uuid id = feed.topicId();
+                if (id != null && !host.fetchedId(partition.topic()).orElse(id).equals(id)) {
+                    throw new BrokenRun.AnotherTopic();
+                }
+                Intake.Ready ready = feed.receive(given.getOrDefault(partition, List.of()));
                 if (ready != null) {
                     Routed found = route(feed, ready.records(), ready.last());
                     feed.open(found.rows());
@@ -251,7 +273,7 @@ final class Sink implements AutoCloseable {
                 continue;
             }
             try {
-                Row row = Row.of(record, restoresNulls);
+                Row row = Row.of(record, nulls);
                 TableName table = routing.tableOf(record.topic(), row.values());
                 if (!feed.wasSkipped(record, table)) {
                     rows.computeIfAbsent(table, first -> new ArrayList<>()).add(row);
@@ -260,7 +282,7 @@ final class Sink implements AutoCloseable {
                 if (feed.precedesStart(record)) {
                     continue;
                 }
-                feed.addStray(record);
+                feed.addStray(record.originalKafkaOffset());
                 refused.add(Map.entry(record, bad));
                 if (!deadLetters.areTolerated()) {
                     // Connect flushes a task that has failed, and later rows would take a cursor past this record.
@@ -372,14 +394,14 @@ final class Sink implements AutoCloseable {
         }
         long from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
         if (from == earliest) {
-            reached.ledger().forgetUnlisted();
+            reached.ledger().forgetUnlistedBefore(earliest);
         }
         return reached.goBackTo(from);
     }
 
-    private static ConnectException cannotRefill(BrokenRun loss, String why) {
-        return new ConnectException(loss.getMessage() + ", as in a restore, and " + why
-                + ". To go on with those that Kafka still has, reset the connector's offsets");
+    private ConnectException cannotRefill(BrokenRun loss, String why) {
+        return new ConnectException(loss.getMessage() + ", as in a restore, and " + why + ". "
+                + destination.settings().howToStartOver() + " to go on with those that Kafka still has");
     }
 
     private void readAgain(TopicPartition partition, Bookmark start, @Nullable String why) {
@@ -395,8 +417,8 @@ final class Sink implements AutoCloseable {
         earliestOffsets.remove(partition);
         topics.forget(partition);
         var intake = new Intake(partition, checksCommits ? topics : null, nanos);
-        PartitionFeed earlier =
-                feeds.put(partition, new PartitionFeed(partition, start, intake, destination, deadLetters));
+        PartitionFeed earlier = feeds.put(
+                partition, new PartitionFeed(partition, start, intake, destination, earlierTopics, deadLetters));
         if (earlier != null) {
             earlier.abandon();
         }

@@ -157,16 +157,24 @@ final class SinkSettings extends AbstractConfig {
         return reset == null || reset.toString().strip().equals("earliest");
     }
 
+    /** Under {@code latest}, a reset does not read a partition from its start. */
+    String howToStartOver() {
+        return startsAtEarliest() ? "Reset the connector's offsets" : "Set the connector's offsets to 0";
+    }
+
     /** Otherwise the worker's own setting holds, which a sink cannot see. */
     boolean states(String connectSetting) {
         return originals().get(connectSetting) != null;
     }
 
     /** Connect ignores a connector's settings for a converter that the connector does not name. */
-    boolean restoresNulls() {
+    DeclaredJson.Nulls nulls(Host host) {
         boolean wantsDefaults =
                 String.valueOf(originals().get(REPLACE_NULL)).strip().equalsIgnoreCase("true");
-        return !wantsDefaults && !(states(REPLACE_NULL) && states("value.converter"));
+        if (wantsDefaults || (states(REPLACE_NULL) && states("value.converter"))) {
+            return DeclaredJson.Nulls.AS_CHOSEN;
+        }
+        return host.keepsNulls() ? DeclaredJson.Nulls.KEPT : DeclaredJson.Nulls.REPLACED;
     }
 
     boolean toleratesErrors() {

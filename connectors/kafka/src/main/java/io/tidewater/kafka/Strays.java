@@ -25,17 +25,14 @@ final class Strays {
     /** Of those before this offset, only the last still matters. */
     void tookUpTo(long offset) {
         Long last = offsets.lower(offset);
-        offsets.clear();
         if (last != null) {
-            offsets.add(last);
+            offsets.headSet(last).clear();
         }
     }
 
-    /** Notes what a table may lack between its cursor and its next record. */
-    void openGap(Gaps gaps, long cursor, long record, boolean isFirstOfRun) {
-        if ((isFirstOfRun && cursor < earlierRunsBefore) || anyIn(cursor, record)) {
-            gaps.add(Math.max(cursor, ledger.mirroredBefore()), record);
-        }
+    /** Whether a table may lack a record between its cursor and its next one. */
+    boolean mayBeIn(long cursor, long record, boolean isFirstOfRun) {
+        return (isFirstOfRun && cursor < earlierRunsBefore) || anyIn(cursor, record);
     }
 
     /** Notes that a table lacks nothing between two of its records, if the run has seen that. */

@@ -28,7 +28,9 @@ final class TableFeed {
     private final DeadLetters deadLetters;
     private final Strays strays;
     private final Cursor reached;
+    private final long mirroredBefore;
     private final Gaps gaps;
+    private final Stamp pastGaps;
     private final List<Batch> unsent = new ArrayList<>();
     private StreamWriter writer;
     private @Nullable CompletableFuture<StreamWriter> refitting;
@@ -37,42 +39,68 @@ final class TableFeed {
     private RowBatchBuilder builder;
     private long builderBytes;
     private Cursor taken;
+    private Stamp stamp;
     private String cutAt;
 
     /** After the last row of this run, which is before the cursor while records are read again. */
     private Cursor seen = Cursor.NONE;
 
-    /** Where the cursor stood while the run had records that could fill gaps. */
-    private @Nullable Cursor refilledAt;
-
-    /** No gap is filled up to {@code reached}, since nobody asked for those records again. */
-    TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters, Strays strays, Cursor reached) {
+    /**
+     * @param reached no gap is filled up to here, since nobody asked for those records again
+     * @param mirroredBefore another stream may have stored the records before it, so they leave no gap
+     */
+    TableFeed(
+            StreamWriter writer,
+            Destination destination,
+            DeadLetters deadLetters,
+            Strays strays,
+            String reading,
+            Cursor reached,
+            long mirroredBefore) {
         this.writer = writer;
         this.destination = destination;
         this.deadLetters = deadLetters;
         this.strays = strays;
-        this.reached = reached;
+        this.mirroredBefore = mirroredBefore;
         gaps = Gaps.parse(writer.cursor());
         fitting = new Fitting(writer.table().schemas());
         fittedSchemaId = writer.table().schemaId();
         builder = RowBatch.builder(writer.schema());
         taken = stored();
-        cutAt = gaps.textAfter(taken);
+        Stamp found = Stamp.of(writer);
+        cutAt = gaps.textAfter(taken) + " " + found;
+        pastGaps = new Stamp(Stamp.homeOf(writer), reading, false);
+        boolean isPastGaps = found.reading().equals(reading);
+        this.reached = isPastGaps && taken.isAfter(reached) ? taken : reached;
+        stamp = isPastGaps ? pastGaps : new Stamp(pastGaps.home(), "", false);
     }
 
     Cursor stored() {
         return Cursor.parse(writer.cursor());
     }
 
-    long storedGaps() {
-        return Gaps.parse(writer.cursor()).size();
+    /** Whether the stored cursor was written before a restore or an accepted loss. */
+    boolean wasRepaired() {
+        return !Stamp.of(writer).home().equals(pastGaps.home());
     }
 
-    Optional<Ledger.Refill> refill() {
-        String stored = writer.cursor();
-        return Optional.ofNullable(refilledAt)
-                .map(at -> new Ledger.Refill(
-                        at, Cursor.parse(stored).equals(at) ? Gaps.parse(stored).size() : 0));
+    /**
+     * Whether an operator has yet to decide on gaps that may have been filled before a repair. Only a later reading can have filled
+     * them. The question is stored in the cursor, and an offset that is set or reset answers it.
+     */
+    boolean asksAboutGaps(Ledger ledger) {
+        Stamp found = Stamp.of(writer);
+        boolean isOwn = found.reading().equals(ledger.id());
+        boolean asks = (found.asks() && (isOwn || ledger.origin() != Ledger.Origin.CHOSEN))
+                || (wasRepaired()
+                        && !isOwn
+                        && gaps.first() < taken.offset()
+                        && !ledger.isYetToOffer(writer.table().name(), gaps.first()));
+        if (asks) {
+            String question = gaps.textAfter(taken) + " " + new Stamp(pastGaps.home(), ledger.id(), true);
+            Waits.await(writer.saveCursor(question), "Tidewater");
+        }
+        return asks;
     }
 
     /** Takes the rows that it has not had before, and says how many bytes they added. */
@@ -87,9 +115,6 @@ final class TableFeed {
                 continue;
             }
             boolean isNew = after.isAfter(taken);
-            if (!isNew && after.isAfter(reached)) {
-                refilledAt = taken;
-            }
             if (!isNew && !(gaps.contains(after.offset() - 1) && after.isAfter(reached))) {
                 passOver(after);
                 continue;
@@ -145,12 +170,15 @@ final class TableFeed {
         if (after.isAfter(taken)) {
             // After an unclean election, these offsets hold other records.
             gaps.remove(offset, Long.MAX_VALUE);
-            strays.openGap(gaps, taken.offset(), offset, seen.equals(Cursor.NONE));
+            if (strays.mayBeIn(taken.offset(), offset, seen.equals(Cursor.NONE))) {
+                gaps.add(Math.max(taken.offset(), mirroredBefore), offset);
+            }
             if (!isStored) {
                 // Refusals in a row share a gap, whatever other tables' records lie between them.
                 gaps.add(gaps.contains(taken.offset() - 1) ? Math.min(taken.offset(), offset) : offset, offset + 1);
             }
             taken = after;
+            stamp = pastGaps;
         } else {
             strays.closeGap(gaps, seen.offset(), offset);
             if (isStored) {
@@ -186,7 +214,7 @@ final class TableFeed {
     }
 
     private void cut(RowBatch rows) {
-        String cursor = gaps.textAfter(taken);
+        String cursor = gaps.textAfter(taken) + " " + stamp;
         if (!cursor.equals(cutAt)) {
             unsent.add(new Batch(rows, cursor));
         }

@@ -25,7 +25,8 @@ public final class TidewaterSinkTask extends SinkTask {
         // Connect does not restart a failed task, so one that starts during an outage waits for its end.
         Tidewater client = settings.client().connectTimeout(null).build();
         try {
-            sink = new Sink(settings, context, client, new Brokers(settings), System::nanoTime);
+            sink = new Sink(
+                    settings, context, new ConnectInternals(context), client, new Brokers(settings), System::nanoTime);
         } catch (RuntimeException e) {
             client.close();
             throw e;

@@ -45,6 +45,11 @@ final class FakeTopic implements Topics {
     boolean leaderless;
     boolean compacted;
     final Set<Long> aborted = new HashSet<>();
+
+    /** By the converter or a transform. */
+    final Set<Long> refused = new HashSet<>();
+
+    boolean keepsNulls;
     long openTransaction = Long.MAX_VALUE;
     int leaderEpoch;
     private int incarnation = 1;
@@ -94,6 +99,10 @@ final class FakeTopic implements Topics {
         end = 0;
         leaderEpoch = 0;
         resetOffset();
+    }
+
+    Uuid id() {
+        return new Uuid(7, incarnation);
     }
 
     void expireBefore(long offset) {

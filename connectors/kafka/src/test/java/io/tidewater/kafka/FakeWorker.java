@@ -3,17 +3,20 @@ package io.tidewater.kafka;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** Drives a sink as Connect does, but one step at a time. */
-final class FakeWorker implements SinkTaskContext {
+final class FakeWorker implements SinkTaskContext, Host {
     final List<String> deadLetters = new ArrayList<>();
     final List<Long> rewinds = new ArrayList<>();
     CompletableFuture<Void> deadLetterWrite = CompletableFuture.completedFuture(null);
@@ -21,6 +24,7 @@ final class FakeWorker implements SinkTaskContext {
     private final FakeTopic topic;
     private final boolean hasDeadLetters;
     private final Sink sink;
+    private ObjLongConsumer<TopicPartition> refusals;
     private long position;
     private Long rewind;
     private boolean commitRequested;
@@ -31,7 +35,8 @@ final class FakeWorker implements SinkTaskContext {
         boolean latest = "latest".equals(given.get("consumer.override.auto.offset.reset"));
         position = latest && topic.committed < 0 ? topic.end : Math.max(topic.start, topic.committed);
         var settings = new SinkSettings(given);
-        sink = new Sink(settings, this, settings.client().connectTimeout(null).build(), topic, System::nanoTime);
+        sink = new Sink(
+                settings, this, this, settings.client().connectTimeout(null).build(), topic, System::nanoTime);
         sink.assign(assignment());
         pollBefore(0);
         rewinds.clear();
@@ -46,11 +51,20 @@ final class FakeWorker implements SinkTaskContext {
         rewind = null;
         List<SinkRecord> records = List.copyOf(
                 topic.records.subMap(position, Math.max(position, end)).values());
+        long last = records.isEmpty() ? position - 1 : records.getLast().kafkaOffset();
+        records = records.stream().filter(this::isConverted).toList();
         while (!takes(records)) {
             Thread.onSpinWait();
         }
-        position = records.isEmpty() ? position : records.getLast().kafkaOffset() + 1;
+        position = last + 1;
         return this;
+    }
+
+    private boolean isConverted(SinkRecord record) {
+        if (topic.refused.contains(record.kafkaOffset())) {
+            refusals.accept(topic.partition, record.kafkaOffset());
+        }
+        return !topic.refused.contains(record.kafkaOffset());
     }
 
     private boolean takes(List<SinkRecord> records) {
@@ -88,6 +102,21 @@ final class FakeWorker implements SinkTaskContext {
 
     void kill() {
         sink.close();
+    }
+
+    @Override
+    public Optional<Uuid> fetchedId(String name) {
+        return Optional.of(topic.id());
+    }
+
+    @Override
+    public boolean keepsNulls() {
+        return topic.keepsNulls;
+    }
+
+    @Override
+    public void onRefusal(ObjLongConsumer<TopicPartition> listener) {
+        refusals = listener;
     }
 
     @Override

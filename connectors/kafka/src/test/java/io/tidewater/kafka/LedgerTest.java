@@ -24,7 +24,7 @@ class LedgerTest {
         assertThat(commit.metadata()).hasSizeLessThanOrEqualTo(4_096);
         Ledger read = Bookmark.of(commit, id.toString(), id).ledger();
         for (int n = 0; n < 5_000; n++) {
-            assertThat(read.offsetOf(table(n))).isEqualTo(LARGE_OFFSET + Math.max(n, 4_799));
+            assertThat(read.offsetOf(table(n), false)).isEqualTo(LARGE_OFFSET + Math.max(n, 4_799));
             assertThat(read.lists(table(n))).isEqualTo(n >= 4_800);
         }
     }

@@ -151,7 +151,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Kafka's admin client may ask any broker", withExceptions = MultipleFailuresError.class)
     void aNewTopicIsStoredOnceThoughABrokerStillGivesTheOldId() {
         topic.writeIds(0, 2);
         FakeWorker worker = worker().catchUp();
@@ -159,12 +158,11 @@ class SinkTest {
         topic.writeIds(2, 6);
 
         topic.outdated = true;
-        worker.catchUp();
+        worker.poll().commit().poll().poll().commit();
         topic.outdated = false;
         worker.catchUp();
 
-        assertThat(ids(table)).containsAll(upTo(6));
-        assertSoftly(fault -> fault.assertThat(ids(table)).doesNotHaveDuplicates());
+        assertThat(ids(table)).isEqualTo(upTo(6));
     }
 
     @Test
@@ -270,9 +268,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N343: only a table remembers an earlier topic",
-            withExceptions = MultipleFailuresError.class)
     void aConnectorThatStartsAtTheEndSkipsNothingOfARemadeTopicThatFeedsAnotherTable() {
         String latest = "consumer.override.auto.offset.reset=latest";
         FakeWorker first = worker(byKind, latest);
@@ -284,11 +279,12 @@ class SinkTest {
         FakeWorker second = worker(byKind, latest);
         topic.write(Map.of("id", 1, "kind", "clicks"));
 
-        second.catchUp();
+        assertThatThrownBy(second::catchUp).hasMessageContainingAll(namespace + ".earlier", "an earlier topic");
 
-        List<Long> stored = ids(table);
-        assertThat(stored).containsOnlyOnce(1L);
-        assertSoftly(fault -> fault.assertThat(stored).contains(0L));
+        topic.setOffset(0);
+        worker(byKind, latest).catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(2));
     }
 
     @Test
@@ -452,9 +448,9 @@ class SinkTest {
         assertThat(ids(table)).isEqualTo(upTo(4));
     }
 
-    @Test
-    @ExpectedToFail(value = "setting an offset erases the commit", withExceptions = MultipleFailuresError.class)
-    void aRestoreThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRestoreThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince(int answer) {
         topic.writeIds(0, 2);
         topic.setOffset(1);
         worker().catchUp();
@@ -464,9 +460,92 @@ class SinkTest {
         topic.setOffset(2);
         restore.run();
         topic.writeIds(2, 3);
+        assertThatEveryTaskStops("has gaps");
 
-        assertSoftly(
-                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
+        topic.setOffset(answer);
+        worker().catchUp();
+        topic.writeIds(3, 4);
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(4).subList(answer == 0 ? 0 : 1, 4));
+    }
+
+    @Test
+    void anAcceptedLossThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince() {
+        topic.writeIds(0, 2);
+        topic.setOffset(1);
+        worker().catchUp();
+        var stream = client.listStreams(table).getFirst();
+        String home = Ledger.keyOf(client.describeTable(table).id() + " " + stream.era());
+        String ofAnEarlierEra = Ledger.keyOf(client.describeTable(table).id() + " " + (stream.era() - 1));
+        client.await(node.open(table, stream.name()).saveCursor(stream.cursor().replace(home, ofAnEarlierEra)));
+        topic.setOffset(2);
+        topic.writeIds(2, 3);
+
+        assertThatEveryTaskStops("has gaps");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "a reset", "a reset that is cut short"})
+    void gapsThatNothingHasFilledStopNoTaskAfterARestore(String then) {
+        topic.writeIds(0, 3);
+        topic.refused.add(1L);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.writeIds(3, 4);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(4, 5);
+        if (then.startsWith("a reset")) {
+            topic.resetOffset();
+        }
+        if (then.endsWith("short")) {
+            worker().pollBefore(1).commit();
+        }
+
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void aTaskThatStartsAtTheEndSaysHowToFillGapsAndTakesNoResetForThat() {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        topic.writeIds(0, 1);
+        FakeWorker first = worker(latest);
+        topic.writeIds(1, 2);
+        first.catchUp();
+        Runnable restore = node.backUp(table);
+        topic.setOffset(0);
+        worker(latest).catchUp();
+        restore.run();
+        for (long id = 2; id < 4; id++) {
+            topic.resetOffset();
+            FakeWorker next = worker(latest);
+            topic.writeIds(id, id + 1);
+            assertThatThrownBy(next::catchUp).hasMessageContaining("offsets to 0");
+        }
+
+        topic.setOffset(0);
+        worker(latest).catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(4));
+    }
+
+    @Test
+    void aResetDoublesNothingOnAMirrorWhoseOffsetsWereSetByHand() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        topic.makeAgain();
+        topic.cluster = "second";
+        topic.writeIds(0, 8);
+        topic.setOffset(5);
+        worker().catchUp();
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(8));
     }
 
     @Test
@@ -503,20 +582,6 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "such a record never reaches the sink", withExceptions = MultipleFailuresError.class)
-    void aResetStoresADeadLetterOfATransform() {
-        topic.writeIds(0, 3);
-        var refused = topic.records.remove(1L);
-        worker(DEAD_LETTERS).catchUp();
-        topic.records.put(1L, refused);
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertSoftly(fault -> fault.assertThat(ids(table)).isEqualTo(upTo(3)));
-    }
-
-    @Test
     void aNullStaysThoughConnectIgnoresTheConnectorsConverterSetting() {
         writeDeclared("{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}", "'id': 0, 'a': null");
 
@@ -544,12 +609,12 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a sink cannot see the worker's settings", withExceptions = MultipleFailuresError.class)
     void aMovedDefaultIsStoredThoughATransformDroppedTheNullThatTheConverterKept() {
         writeExtracted(false, "'before': {'a': null, 'b': 1}, 'after': {'a': 7, 'b': 1}");
 
-        assertSoftly(
-                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNull());
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().rows().getFirst()).containsEntry("a", 7L);
     }
 
     private void writeExtracted(boolean replacesNulls, String payload) {
@@ -562,6 +627,7 @@ class SinkTest {
                 .replace('\'', '"')
                 .getBytes(StandardCharsets.UTF_8);
         var converter = new JsonConverter();
+        topic.keepsNulls = !replacesNulls;
         converter.configure(Map.of("replace.null.with.default", replacesNulls), false);
         topic.write(((Struct) converter.toConnectData("clicks", bytes).value()).get("after"), bytes);
     }
@@ -601,7 +667,7 @@ class SinkTest {
         topic.expireBefore(3);
         for (int attempt = 0; attempt < 2; attempt++) {
             FakeWorker worker = worker();
-            assertThatThrownBy(worker::poll).hasMessageContainingAll("from offset 2", "begins at 3", "reset");
+            assertThatThrownBy(worker::poll).hasMessageContainingAll("from offset 2", "begins at 3", "Reset");
             worker.commit();
         }
 
@@ -623,11 +689,42 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a commit lists only 200 tables", withExceptions = MultipleFailuresError.class)
     void aLossThatKafkaCannotFillStopsTheTaskThoughTwoHundredOtherTablesWereWrittenSince() {
         loseFromTwoToFive();
         writeTwoHundredOtherTables();
         topic.expireBefore(3);
+
+        assertThatEveryTaskStops("begins at 3");
+    }
+
+    @Test
+    void aQuietTableAmongHundredsStopsNoTaskAndHidesNoOthersLoss() {
+        List.of("quiet", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+        worker(byKind).catchUp();
+        Runnable restore = node.backUp(table);
+        topic.write(Map.of("id", 2, "kind", "clicks"));
+        topic.write(null);
+        worker(byKind).catchUp();
+        writeTwoHundredOtherTables();
+        restore.run();
+        topic.expireBefore(4);
+        topic.write(Map.of("id", 4, "kind", "quiet"));
+        worker(byKind).catchUp();
+        topic.write(Map.of("id", 5, "kind", "clicks"));
+
+        assertThatEveryTaskStops("begins at 4", byKind);
+        assertThat(ids(namespace + ".quiet")).containsExactly(0L, 4L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a commit lists only 200 tables", withExceptions = MultipleFailuresError.class)
+    void aTableThatWasMadeAgainStopsTheTaskThoughTwoHundredOthersWereWrittenSince() {
+        topic.writeIds(0, 2);
+        topic.write(null);
+        worker().catchUp();
+        writeTwoHundredOtherTables();
+        client.dropTable(table);
+        topic.writeIds(2, 3);
 
         assertSoftly(
                 fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());

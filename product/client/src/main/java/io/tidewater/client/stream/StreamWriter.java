@@ -36,6 +36,7 @@ public final class StreamWriter {
     private final Pipeline pipeline;
     private final OpenWriters writers;
     private final int firstSchemaId;
+    private final long era;
 
     private volatile TableDefinition table;
     private long nextOffset;
@@ -102,6 +103,7 @@ public final class StreamWriter {
         this.table = table;
         this.firstSchemaId = table.history().firstWithCurrentNames();
         this.name = opened.name();
+        this.era = opened.era();
         this.options = options;
         this.pipeline = pipeline;
         this.nextOffset = opened.nextOffset();
@@ -113,6 +115,11 @@ public final class StreamWriter {
 
     public String name() {
         return name;
+    }
+
+    /** See {@link StreamState#era}. */
+    public long era() {
+        return era;
     }
 
     public TableDefinition table() {

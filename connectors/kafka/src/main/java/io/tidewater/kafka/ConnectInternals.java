@@ -1,0 +1,99 @@
+package io.tidewater.kafka;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the worker's private fields, as Connect 3.9 and 4.4 name them. Where a release differs, the sink warns and does without. */
+final class ConnectInternals implements Host {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectInternals.class);
+
+    private final @Nullable Object task;
+    private final @Nullable Metadata metadata;
+
+    ConnectInternals(SinkTaskContext context) {
+        task = follow(context, "sinkTask");
+        metadata = follow(context, "consumer", "delegate", "metadata") instanceof Metadata found ? found : null;
+        if (metadata == null) {
+            LOG.warn("This release of Connect hides its topics' ids, so the sink has to trust each broker's");
+        }
+    }
+
+    @Override
+    public Optional<Uuid> fetchedId(String topic) {
+        return Optional.ofNullable(metadata).map(own -> own.topicIds().get(topic));
+    }
+
+    @Override
+    public boolean keepsNulls() {
+        Object converter = Optional.ofNullable(follow(task, "valueConverter"))
+                .orElseGet(() -> follow(task, "valueConverterPlugin", "instance"));
+        return Boolean.FALSE.equals(follow(converter, "config", "replaceNullWithDefault"));
+    }
+
+    /** It joins those that write dead letters and log them. */
+    @Override
+    public void onRefusal(ObjLongConsumer<TopicPartition> listener) {
+        Object errors = follow(task, "retryWithToleranceOperator");
+        try {
+            if (errors == null || !(follow(errors, "reporters") instanceof List<?> reporters)) {
+                throw new NoSuchFieldException("reporters");
+            }
+            ClassLoader loader = errors.getClass().getClassLoader();
+            Class<?> reporter = loader.loadClass("org.apache.kafka.connect.runtime.errors.ErrorReporter");
+            var all = new ArrayList<Object>(reporters);
+            all.add(Proxy.newProxyInstance(loader, new Class<?>[] {reporter}, reportingTo(listener)));
+            errors.getClass().getMethod("reporters", List.class).invoke(errors, all);
+        } catch (ReflectiveOperationException e) {
+            LOG.warn(
+                    "This release of Connect hides what a converter or a transform refuses, so no reset stores that",
+                    e);
+        }
+    }
+
+    private static InvocationHandler reportingTo(ObjLongConsumer<TopicPartition> listener) {
+        return (proxy, method, arguments) -> {
+            if (!method.getName().equals("report")) {
+                return method.getDeclaringClass() == Object.class ? method.invoke(listener, arguments) : null;
+            }
+            boolean isOwn = String.valueOf(follow(arguments[0], "position")).equals("TASK_PUT");
+            if (!isOwn && follow(arguments[0], "original") instanceof ConsumerRecord<?, ?> record) {
+                listener.accept(new TopicPartition(record.topic(), record.partition()), record.offset());
+            }
+            return CompletableFuture.completedFuture(null);
+        };
+    }
+
+    private static @Nullable Object follow(@Nullable Object start, String... fields) {
+        Object found = start;
+        for (String name : fields) {
+            found = found == null ? null : read(found, found.getClass(), name);
+        }
+        return found;
+    }
+
+    private static @Nullable Object read(Object holder, @Nullable Class<?> type, String name) {
+        if (type == null) {
+            return null;
+        }
+        try {
+            Field field = type.getDeclaredField(name);
+            return field.trySetAccessible() ? field.get(holder) : null;
+        } catch (ReflectiveOperationException absent) {
+            return read(holder, type.getSuperclass(), name);
+        }
+    }
+}

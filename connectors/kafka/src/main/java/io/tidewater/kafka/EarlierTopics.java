@@ -1,0 +1,95 @@
+package io.tidewater.kafka;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.client.AsyncTidewater;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Kafka forgets a topic that is deleted, and knows nothing of one that it mirrors. Only the names of the tables' streams tell of them. */
+final class EarlierTopics {
+    private static final int TABLES_AT_ONCE = 32;
+
+    private record Topic(String name, String id) {}
+
+    private final AsyncTidewater client;
+    private final String prefix;
+    private final Routing routing;
+    private final boolean routesMayVary;
+    private @Nullable CompletableFuture<Map<Topic, TableName>> everywhere;
+
+    EarlierTopics(AsyncTidewater client, SinkSettings settings) {
+        this.client = client;
+        prefix = "kafka:" + settings.connector() + ":";
+        routing = settings.routing();
+        routesMayVary = routing.goesByValue() || settings.states("transforms");
+    }
+
+    String streamOf(TopicPartition partition, @Nullable Uuid topicId) {
+        return prefix + partition.topic() + "-" + partition.partition() + ":" + topicId;
+    }
+
+    /** Gives the table if it has records of another topic of this name. */
+    CompletableFuture<Optional<TableName>> findIn(TableName table, String topic, @Nullable Uuid id) {
+        return list(List.of(table)).thenApply(found -> holderOfAnother(found, topic, id));
+    }
+
+    /** The same for any table to which the topic's records could have gone. */
+    synchronized CompletableFuture<Optional<TableName>> findAnywhere(TableName table, String topic, @Nullable Uuid id) {
+        if (!routesMayVary) {
+            return findIn(table, topic, id);
+        }
+        if (everywhere == null) {
+            everywhere = client.tables()
+                    .list()
+                    .thenCompose(
+                            all -> list(all.stream().filter(routing::mayGive).toList()));
+        }
+        return everywhere.thenApply(found -> holderOfAnother(found, topic, id));
+    }
+
+    /** For when a topic may have been made again since the tables were listed. */
+    synchronized void forget() {
+        everywhere = null;
+    }
+
+    private static Optional<TableName> holderOfAnother(Map<Topic, TableName> found, String topic, @Nullable Uuid id) {
+        return found.entrySet().stream()
+                .filter(each -> each.getKey().name().equals(topic)
+                        && !each.getKey().id().equals(String.valueOf(id)))
+                .map(Map.Entry::getValue)
+                .findAny();
+    }
+
+    private CompletableFuture<Map<Topic, TableName>> list(List<TableName> tables) {
+        var found = new ConcurrentHashMap<Topic, TableName>();
+        CompletableFuture<Void> done = Futures.done();
+        for (int first = 0; first < tables.size(); first += TABLES_AT_ONCE) {
+            List<TableName> some = tables.subList(first, Math.min(tables.size(), first + TABLES_AT_ONCE));
+            done = done.thenCompose(earlier -> CompletableFuture.allOf(some.stream()
+                    .map(table -> client.streams()
+                            .list(table)
+                            .thenAccept(streams -> streams.forEach(stream -> note(stream, table, found)))
+                            .exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_TABLE, Futures::done)))
+                    .toArray(CompletableFuture<?>[]::new)));
+        }
+        return done.thenApply(all -> found);
+    }
+
+    private void note(StreamState stream, TableName table, Map<Topic, TableName> found) {
+        String[] parts = stream.name().startsWith(prefix)
+                ? stream.name().substring(prefix.length()).split("-[0-9]+:", -1)
+                : new String[0];
+        if (parts.length == 2) {
+            found.put(new Topic(parts[0], parts[1]), table);
+        }
+    }
+}
