@@ -16,6 +16,4 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | repair | Copying `identity` to a lost `cluster` puts an upgraded cluster at level 3 for a minute | read |
 | backup | `bucket add` accepts a prefix that holds a backup, and later backups there are refused | seen |
 | backup | A dropped table's copies are not checked for damage | read |
-| restore | Spark and Flink list transactions, which a half-restored table answers with its adopted cursors | read |
 | erasure | A replaced row stayed in a part that a repeated HTTP replacement had probably staged | seen once |
-| Spark | `once=f"clicks-{batch_id}"` may skip new batches after the checkpoint folder is deleted | read |
