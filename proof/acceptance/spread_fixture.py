@@ -93,6 +93,11 @@ def write_spread(cluster: FrailCluster) -> None:
     def shards() -> list[dict[str, Any]]:
         return cluster.call({"op": "status"})["nodes"][0]["shards"]
 
+    def refuse_uploads(matches: Callable[[str], bool]) -> None:
+        cluster.proxy.mischief = lambda request: (
+            500 if request.method == "PUT" and "/tables/" in request.path and matches(request.path) else None
+        )
+
     url = cluster.urls[0]
     cluster.env["TIDEWATER_STORE"] = STORE
     start_node(cluster, "--merge-age=1s", "--merges-per-version=100")
@@ -106,10 +111,11 @@ def write_spread(cluster: FrailCluster) -> None:
     wait_until(lambda: "go to 3 buckets" in cluster.log(), "the node to use the added bucket")
     append(CHECKPOINTED_AFTER_ADDING, checkpoint=True)
 
+    # Each table is due for a version at a moment of its own, which may come at any time.
+    refuse_uploads(lambda path: not path.endswith(".parquet"))
     append(MERGED_WITHOUT_A_VERSION, checkpoint=False)
     wait_until(lambda: not any(shard["unmerged_bytes"] for shard in shards()), "the merges")
-    # An append by this route looks its table up, which would give the merges a version.
-    cluster.proxy.mischief = lambda request: 500 if request.method == "PUT" and "/tables/" in request.path else None
+    refuse_uploads(lambda _: True)
     append(UNMERGED, checkpoint=False)
     cluster.kill_nodes()
 

@@ -2,10 +2,11 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 
-from frail import FrailCluster, StoreRequest
+from frail import FrailCluster, StoreRequest, behave
 from harness import CLEAN_ENV, PATIENCE_S
 from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, create, notes
@@ -18,6 +19,12 @@ def index_of(frail: FrailCluster) -> list[str]:
     return sorted(keys(frail, f"{VAULT.removeprefix('s3://lake/')}/index/"))
 
 
+def delay_the_first_part(request: StoreRequest) -> None:
+    """It has the table that was dropped last, so a run then keeps the other one first."""
+    if request.method == "GET" and "/index/" in request.path and request.path.endswith("-0"):
+        time.sleep(1)
+
+
 def test_a_dropped_table_stays_in_the_backup_until_its_time_is_up(frail: FrailCluster) -> None:
     frail.start_nodes()
     for note in ("first", "second"):
@@ -27,7 +34,10 @@ def test_a_dropped_table_stays_in_the_backup_until_its_time_is_up(frail: FrailCl
         Writer(frail).append(f"{note} unmerged")
         frail.run("backup", "--to", VAULT)
         frail.run("table", "drop", TABLE, "--yes")
-    assert [frail.json("backup", "--to", VAULT)["tables"] for _ in range(2)] == [0, 0]
+    frail.proxy.mischief = delay_the_first_part
+    assert frail.json("backup", "--to", VAULT)["tables"] == 0
+    frail.proxy.mischief = behave
+    assert frail.json("backup", "--to", VAULT)["tables"] == 0
     one = ("restore", "--from", VAULT, "--table", TABLE, "--as")
 
     frail.run(*one, "back.second")
@@ -48,6 +58,7 @@ def test_a_backup_spoils_no_restore_of_a_dropped_table_on_nodes_that_cannot_mark
     frail.run("table", "drop", ORDERS, "--yes")
 
     with paused_at(frail, reads_rows, *restore(MONDAY)) as slow:
+        assert "is being restored" in refusal(frail, "backup", "--to", MONDAY, "--keep-dropped=0s")
         frail.run("backup", "--to", MONDAY)
 
     assert slow.wait(PATIENCE_S) == 0, slow.communicate()[1]
@@ -71,11 +82,13 @@ def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailClus
             out.commit(client.checkpoint(TABLE).position)
 
     backed_up = json.loads(backup.communicate(timeout=PATIENCE_S)[0])
+    with_notes = frail.json("restore", "--from", VAULT, "--store", f"{NEW}-noted")
     # Release 0.3 does not read the notes, which come last.
     on_key(frail, "DELETE", index_of(frail)[-1])
     restored = frail.json("restore", "--from", VAULT, "--store", NEW)
-    assert not restored.get("cursors_ahead")
-    assert [(report["tables"], report["rows"]) for report in (backed_up, restored)] == [(2, 2), (2, 2)]
+    for report in (backed_up, with_notes, restored):
+        assert (report["tables"], report["rows"]) == (2, 2)
+        assert not report.get("cursors_ahead")
     serve(frail, NEW)
     assert notes(frail) == ["early", "late"]
 

@@ -6,4 +6,4 @@
 
 **Fix.** They are sorted by time.
 
-**Test.** `test_backup_contents.py` checks the order, but does not force the race.
+**Test.** `test_backup_contents.py` delays the newer table's index part, which forces the race. It failed with the sorting taken out.

@@ -2,11 +2,16 @@ package io.tidewater.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** With {@code ReduceAllocationMerges}, the JDK's optimizing compiler can turn a local variable into null. */
 class JvmTest {
@@ -43,13 +48,20 @@ class JvmTest {
 
     @Test
     void nodesAndCommandsKeepTheirLocalsWhenCompiledCodeIsLeft() throws Exception {
-        var compileAtOnce = List.of("-Xbatch", "-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,*::main");
-        Process jvm = new ProcessBuilder(Jvm.command(compileAtOnce, LostObject.class.getName(), List.of()))
-                .redirectErrorStream(true)
-                .start();
+        assertThat(outputOfLostObject()).endsWith("7, exit 0");
+    }
 
-        assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).endsWith("7");
-        assertThat(jvm.waitFor()).isZero();
+    @Test
+    @ExpectedToFail(value = "K117: a library cannot switch it off", withExceptions = MultipleFailuresError.class)
+    void soDoesAClientsJvmWithoutTheFlag() throws Exception {
+        assumeThat(Runtime.version().version())
+                .as("the release that is known to be wrong")
+                .containsExactly(25, 0, 3);
+
+        String output = outputOfLostObject("-XX:+ReduceAllocationMerges");
+
+        assertThat(output).containsAnyOf("7, exit 0", "NullPointerException");
+        assertSoftly(fault -> fault.assertThat(output).doesNotContain("NullPointerException"));
     }
 
     @Test
@@ -57,5 +69,15 @@ class JvmTest {
         var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
 
         assertThat(jvm.getVMOption("ReduceAllocationMerges").getValue()).isEqualTo("false");
+    }
+
+    private static String outputOfLostObject(String... moreFlags) throws Exception {
+        var flags =
+                new ArrayList<>(List.of("-Xbatch", "-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,*::main"));
+        flags.addAll(List.of(moreFlags));
+        Process jvm = new ProcessBuilder(Jvm.command(flags, LostObject.class.getName(), List.of()))
+                .redirectErrorStream(true)
+                .start();
+        return new String(jvm.getInputStream().readAllBytes(), UTF_8) + ", exit " + jvm.waitFor();
     }
 }

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that reaches only a load balancer, and whose node is not its table's owner. */
 class RelayTest {
@@ -144,8 +146,10 @@ class RelayTest {
         writeFor(20, Duration.ofSeconds(10));
     }
 
-    @Test
-    void aJobWhoseNodesAllStutterKeepsToItsBudgetAndSendsNoBatchMoreThanTwice() {
+    /** Only the longer silences would make a job dial more often than its budget allows. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aJobWhoseNodesAllStutterKeepsToItsBudgetAndSendsNoBatchMoreThanTwice(int seconds) {
         IntStream.range(0, 9).forEach(_ -> story.cluster.addMachine());
         story.pass(20);
         job = story.newClient();
@@ -157,13 +161,13 @@ class RelayTest {
                     .addresses()
                     .forEach(node -> network.cut(node, job.host().name()));
             batches.add(writer.append(1));
-            story.pass(3);
+            story.pass(seconds);
             network.heal();
             story.world.runFor(Duration.ofMillis(100));
         }
         batches.forEach(story::await);
 
-        assertThat(dials()).as("three at once, and one in each 20 s").isBetween(1L, 5L);
+        assertThat(dials()).as("three at once, and one in each 20 s").isBetween(1L, 3L + 18 * seconds / 20);
         assertThat(atOwners).hasSizeBetween(18, 36);
     }
 

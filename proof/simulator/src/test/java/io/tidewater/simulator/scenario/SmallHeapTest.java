@@ -2,10 +2,14 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A node does not read a log whose rows would not fit its heap. */
@@ -25,8 +29,18 @@ class SmallHeapTest {
             small.forEach(Machine::start);
             var opened = story.newClient().open(Story.ORDERS, "job");
 
-            story.pass(15);
+            // The nodes take turns, and between two turns none has the shard.
+            var problems = new HashSet<String>();
+            for (int second = 0; second < 15; second++) {
+                story.pass(1);
+                var status = (Reply.Status) story.await(story.ask(small.getFirst(), new Call.GetStatus()));
+                status.nodes().stream()
+                        .flatMap(node -> node.shards().stream())
+                        .flatMap(shard -> Stream.ofNullable(shard.problem()))
+                        .forEach(problems::add);
+            }
             assertThat(opened).isNotDone();
+            assertThat(problems).singleElement().asString().contains("this node has no room", "-Xmx");
 
             story.cluster.setSettings(oneShard().build());
             story.cluster.setHeap(0);
