@@ -57,4 +57,4 @@ Its first upgrade with such parts doubled four rows before the level had risen. 
 | K123 | It takes an hour on real nodes, and the cause is unknown |
 | K128 | It showed only on thirty machines. `CascadeTest` is the simulator's version, and passes |
 | K135 | The cause is unknown, and a test could not tell it from a crowded machine |
-| K142 | These are seconds of real links and cores, or need a million tables. None was tried. The scan at a frozen node could have one |
+| K142 | These are seconds of real links and cores, or need a million tables. The scan at a frozen node [has one now](reading-of-the-tests-that-0.4-changed.md) |
