@@ -158,3 +158,83 @@ def test_an_error_that_only_ends_a_worker_fails_the_job(table: str, tmp_path: Pa
     done = run(THREADS + WORKERS + end, tmp_path, table)
 
     assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+
+
+MORE_WORKERS = """
+import gc, logging, pickle
+from multiprocessing.pool import ThreadPool
+kept = []
+def in_thread_pool(look=lambda result: None, **named):
+    with ThreadPool(2) as threads:
+        result = threads.apply_async(work, **named)
+        result.wait()
+        look(result)
+def catch(call):
+    with contextlib.suppress(tidewater.TidewaterError): call()
+def append(): return asyncio.wrap_future(stream.append([dict(id=9)]))
+async def wrapped(): await append()
+async def gathered(): await asyncio.gather(append(), append())
+async def threaded(): await asyncio.to_thread(share)
+async def careful():
+    with contextlib.suppress(tidewater.TidewaterError): await asyncio.gather(append(), append())
+async def wait_for(begin, count):
+    kept.extend(asyncio.ensure_future(begin()) for _ in range(count))
+    await asyncio.wait(kept)
+def leave(begin, count=1): asyncio.run(wait_for(begin, count))
+def forget():
+    kept.clear()
+    gc.collect()
+def with_callback(call):
+    attached = threading.Event()
+    pool.submit(lambda: (attached.wait(), work())).add_done_callback(call)
+    attached.set()
+async def ask_one():
+    stream._outbox.loop.post((queued := threading.Event()).wait)
+    both = [append(), append()]
+    queued.set()
+    await asyncio.wait(both)
+    both[0].exception()
+def close_two():
+    with tidewater.connect() as tw:
+        streams = [tw.stream(TABLE, name) for name in "abab"]
+        for fenced in streams[:2]: fenced.append([dict(id=9)])
+def log_and_raise():
+    try: work()
+    except tidewater.TidewaterError:
+        logging.exception("failed")
+        raise
+"""
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        ("in_thread_pool()", 1),
+        ("in_thread_pool(lambda result: catch(result.get))", 0),
+        ("in_thread_pool(error_callback=print)", 0),
+        ("leave(wrapped)", 1),
+        ("leave(wrapped); forget()", 1),
+        ("leave(gathered)", 1),
+        ("leave(careful)", 0),
+        ("leave(ask_one)", 0),
+        ("leave(task); forget()", 1),
+        ("pool.submit(close_two)", 1),
+        ("pool.submit(catch, close_two)", 0),
+        ("leave(threaded, 200)", 1),
+        ("logging.disable(); leave(threaded, 200); forget()", 1),
+        ("leave(threaded, 200); catch(kept[100].result); forget()", 0),
+        ("leave(lambda: asyncio.to_thread(work)); forget()", 1),
+        ("leave(lambda: asyncio.get_running_loop().run_in_executor(None, work)); forget()", 1),
+        ("asyncio.run(awaited(wrapped))", 0),
+        ("with_callback(lambda done: done.exception().code)", 0),
+        ("with_callback(lambda done: catch(done.result))", 0),
+        ("with_callback(lambda done: done.result())", 1),
+        ("pool.submit(log_and_raise)", 1),
+        ("all = [pool.submit(share) for _ in range(200)]; pool.shutdown(); catch(all[50].result)", 0),
+        ("assert pickle.loads(pickle.dumps(pool.submit(work).exception())).code == 'stream_fenced'", 0),
+    ],
+)
+def test_whatever_kind_of_worker_it_is(table: str, tmp_path: Path, end: str, status: int) -> None:
+    done = run(THREADS + WORKERS + MORE_WORKERS + end, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 from tidewater import ErrorCode, TidewaterError
-from tidewater._workers import Namesakes, RaisedInWorkers
+from tidewater._workers import Namesakes, RaisedInWorkers, judge_living_errors
 
 
 def test_an_error_that_is_still_on_its_way_out_of_a_worker_has_not_been_heard() -> None:
@@ -28,4 +28,5 @@ def test_an_error_that_is_still_on_its_way_out_of_a_worker_has_not_been_heard() 
             pool.submit(fail)
         pool.submit(go_on.set)
 
+    judge_living_errors()
     assert not raised.is_heard()

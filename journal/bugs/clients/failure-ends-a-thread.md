@@ -20,6 +20,6 @@ The exit fails if each of them only ended its worker. The three jobs are told ap
 
 **Tests.** `test_an_error_that_only_ends_a_worker_fails_the_job`, whose six losses exited 0 before. `test_but_a_job_may_outlive_a_thread_that_failed` is unchanged.
 
-**Cost.** A job that only tests whether a worker's `exception()` is set, and neither reopens nor abandons the stream, now exits 1. The errors of up to 16 handled failures stay in memory with their frames.
+**Cost.** A job that only tests whether a worker's `exception()` is set, and neither reopens nor abandons the stream, now exits 1.
 
-**Limits.** An error counts as heard if the job has its own `threading.excepthook`, or catches it and raises another.
+**Limits.** An error counts as heard if the job has its own `threading.excepthook`, or if a pool's task catches it and raises another. [N512](n512-more-workers-end-unheard.md) changed when errors are judged.

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 from enum import StrEnum
-from threading import get_native_id
-from typing import Any, Self
+from sys import is_finalizing
+from typing import Any, Protocol, Self
 
 
 class ErrorCode(StrEnum):
@@ -46,20 +46,35 @@ class ErrorCode(StrEnum):
         return self.needs_owner or self is ErrorCode.BUSY
 
 
+class _Watcher(Protocol):
+    def note_look(self, error: "TidewaterError") -> None: ...
+
+    def judge(self, error: "TidewaterError") -> None: ...
+
+
 class TidewaterError(Exception):
     """A failure with a stable code and a sentence that names the cause."""
 
+    _watcher: _Watcher | None = None
+    # Kept here, since the names of modules are gone by then.
+    _python_is_gone = staticmethod(is_finalizing)
+
     def __init__(self, code: ErrorCode, message: str) -> None:
         super().__init__(code, message)
-        # The threads that have looked at it.
-        self._readers: set[int] = set()
         self.code = code
         self.message = message
 
     def __getattribute__(self, name: str) -> Any:
-        if name in ("code", "message", "args"):
-            vars(self).setdefault("_readers", set()).add(get_native_id())
+        if name in ("code", "message", "args") and self._watcher is not None and not self._python_is_gone():
+            self._watcher.note_look(self)
         return super().__getattribute__(name)
+
+    def __del__(self) -> None:
+        if self._watcher is not None and not self._python_is_gone():
+            self._watcher.judge(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), self.args, {name: value for name, value in vars(self).items() if name != "_watcher"}
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}{self.args!r}"

@@ -18,12 +18,10 @@ from ._batches import Batch
 from ._errors import ErrorCode, TidewaterError, errors_in
 from ._pipeline import Pipeline
 from ._timing import together
-from ._workers import RaisedInWorkers, in_worker, namesakes_of
+from ._workers import RaisedInWorkers, in_worker, judge_living_errors, namesakes_of
 
 # What a batch holds besides its rows, so that the buffer also bounds a flood of tiny ones.
 _BATCH_OVERHEAD_BYTES = 2048
-
-_MOST_UNJUDGED = 16
 
 # A future that is done already runs a new callback on the caller's thread.
 _threads_in_callbacks: list[int] = []
@@ -200,7 +198,8 @@ class Outbox:
             self._waiters.popleft().put_nowait(None)
         try:
             if isinstance(outcome, TidewaterError):
-                future.set_exception(outcome)
+                # Each has its own, whose traceback tells where it went.
+                future.set_exception(outcome._again())
             else:
                 future.set_result(outcome)
         finally:
@@ -260,7 +259,10 @@ class Outbox:
         """The failure is about to be raised as `error`. If that is in an exit handler, Python may only log it."""
         if get_ident() in _threads_in_callbacks:
             return error
-        self._note_if_in_worker(error)
+        if in_worker():
+            self._watch(error)
+        elif main_thread().is_alive():
+            Outbox._in_workers.pop(self, None)
         if self._told:
             Outbox._told_by.pop(error, None)
         elif get_ident() != main_thread().ident or main_thread().is_alive():
@@ -268,25 +270,23 @@ class Outbox:
             Outbox._told_by[error] = ref(self)
         return error
 
-    def _note_if_in_worker(self, error: TidewaterError) -> None:
-        if not in_worker():
-            if main_thread().is_alive():
-                Outbox._in_workers.pop(self, None)
-            return
+    def _watch(self, error: TidewaterError) -> None:
+        for outbox, earlier in Outbox._in_workers.copy().items():
+            if outbox is not self and earlier.is_heard():
+                Outbox._in_workers.pop(outbox, None)
         if not self._told and not self._only_refused:
             Outbox._in_workers.setdefault(self, RaisedInWorkers(self._namesakes, self._number))
         if (raised := Outbox._in_workers.get(self)) is not None:
             raised.add(error)
-        # The newest may still be on their way out of their workers.
-        for outbox, earlier in list(Outbox._in_workers.copy().items())[:-_MOST_UNJUDGED]:
-            if earlier.is_heard():
-                Outbox._in_workers.pop(outbox, None)
 
     @classmethod
     def recall_from_workers(cls) -> None:
         """The process is ending, so nobody will ask for the errors that have only ended a thread or a task."""
+        if not all(raised.is_heard() for raised in cls._in_workers.copy().values()):
+            judge_living_errors()
         for outbox, raised in cls._in_workers.copy().items():
             if not raised.is_heard():
+                outbox._copies.clear()
                 outbox._told = False
                 cls._owed[outbox] = outbox
 
@@ -301,13 +301,15 @@ class Outbox:
             outbox._told = False
             outbox.fail(error)
 
-    def copied_to(self, copy: asyncio.Future[Any]) -> None:
+    def copied_to(self, copy: asyncio.Future[Any], error: TidewaterError) -> None:
         """The failure has been passed to a future of asyncio's, at which the job may never look."""
+        self._watch(error)
         self._copies.append(copy)
 
     def _is_known(self) -> bool:
         # This is the mark by which asyncio itself reports an exception that was never retrieved.
         if any(copy.done() and not copy.cancelled() and not copy._log_traceback for copy in self._copies):
+            self._copies.clear()
             self.told()
         return self._told
 
@@ -401,7 +403,7 @@ class _Acknowledgement(Future[int]):
         if caller.f_globals is vars(asyncio.futures) and isinstance(
             copy := caller.f_locals.get("dest"), asyncio.Future
         ):
-            self._outbox.copied_to(copy)
+            self._outbox.copied_to(copy, failure)
         elif caller.f_globals.get("__name__") != Future.__module__:
             # A `wait` for the first exception looks too, and keeps what it sees to itself.
             self._outbox.shown(failure)

@@ -47,7 +47,8 @@ def _cut_off(outbox: Outbox) -> TidewaterError:
 def _all_of(failures: dict[Outbox, TidewaterError]) -> TidewaterError:
     """Each of them now counts as heard, so each is named. The code is the first one's."""
     lines = [outbox.loss(str(failure)) for outbox, failure in failures.items()]
-    return TidewaterError(next(iter(failures.values())).code, "\n".join(lines))
+    first = next(iter(failures))
+    return first.shown(TidewaterError(failures[first].code, "\n".join(lines)))
 
 
 class _Loop(asyncio.SelectorEventLoop):

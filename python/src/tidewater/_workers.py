@@ -1,16 +1,18 @@
 """Tells whether a stream's failure has got any further than the threads and tasks that it ended."""
 
 import asyncio
+import gc
+import logging
+import sys
 import threading
-from contextlib import suppress
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass
+from traceback import walk_stack
+from types import FrameType
 from weakref import WeakValueDictionary
 
 from ._errors import TidewaterError, errors_in
 
-# Each keeps the frames that it has passed through.
-_MOST_ERRORS = 64
+_POOLS = ("concurrent.futures.thread", "concurrent.futures._base", "multiprocessing.pool")
 
 
 @dataclass
@@ -29,65 +31,100 @@ def namesakes_of(stream: str) -> Namesakes:
     return _namesakes.setdefault(stream, Namesakes())
 
 
-def _current_task() -> asyncio.Task[Any] | None:
-    try:
-        return asyncio.current_task()
-    except RuntimeError:
-        return None
-
-
 def in_worker() -> bool:
     """Whether an error that nobody catches here would leave the exit status alone."""
-    return threading.get_ident() != threading.main_thread().ident or _current_task() is not None
-
-
-@dataclass
-class _Raised:
-    error: TidewaterError
-    thread: int = field(default_factory=threading.get_native_id)
-    task: asyncio.Task[Any] | None = field(default_factory=_current_task)
-
-    def ended_its_worker(self) -> list[BaseException]:
-        """If so, the errors that went with it. A traceback begins where its error was last caught."""
-        trace = self.error.__traceback__
-        caught_in = trace and trace.tb_frame.f_globals.get("__name__")
-        only_printed = caught_in == "threading" and threading.excepthook is threading.__excepthook__
-        if only_printed or caught_in == "concurrent.futures.thread":
-            return errors_in(self.error, besides=None)
-        # This is the mark by which asyncio itself reports an exception that was never retrieved.
-        if self.task is not None and self.task._log_traceback:
-            return errors_in(self.task._exception, besides=None)
-        return []
+    try:
+        return threading.get_ident() != threading.main_thread().ident or asyncio.current_task() is not None
+    except RuntimeError:
+        return False
 
 
 class RaisedInWorkers:
-    """The errors by which workers were told of one stream's failure."""
+    """What has become of the errors by which workers were told of one stream's failure.
+
+    Each is judged once it can go no further: when it is collected, or at the exit.
+    """
 
     def __init__(self, namesakes: Namesakes, number: int) -> None:
         self._namesakes = namesakes
         self._number = number
         self._opened = namesakes.opened
-        self._raised: list[_Raised] = []
-        self._heard = False
+        self.unjudged = self.caught = 0
+        self.read = self.dropped = self.any_judged = False
 
     def add(self, error: TidewaterError) -> None:
-        error._readers.clear()
-        self._raised.append(_Raised(error))
-        if len(self._raised) > _MOST_ERRORS:
-            # Another live thread's error may still be on its way to whatever catches it.
-            others = {thread.native_id for thread in threading.enumerate()} - {threading.get_native_id()}
-            for oldest in [each for each in self._raised[:-_MOST_ERRORS] if each.thread not in others]:
-                if oldest.error is not error:
-                    if self._is_heard([oldest]):
-                        self._heard = True
-                    with suppress(ValueError):
-                        self._raised.remove(oldest)
+        if error._watcher is None:
+            error._watcher = _Fate(self)
 
     def is_heard(self) -> bool:
-        """Whether the job has caught one, or read it on another thread, or gone on with a later writer."""
-        moved_on = self._namesakes.opened > self._opened or self._namesakes.resumed > self._number
-        return moved_on or self._is_heard(self._raised.copy())
+        """Whether the job is known to have caught one, or read one, or gone on with a later writer."""
+        if self.read or self._namesakes.opened > self._opened or self._namesakes.resumed > self._number:
+            return True
+        return self.any_judged and not self.unjudged and (self.caught > 0 or not self.dropped)
 
-    def _is_heard(self, some: list[_Raised]) -> bool:
-        lost = {id(error) for each in self._raised + some for error in each.ended_its_worker()}
-        return self._heard or any(id(each.error) not in lost or each.error._readers - {each.thread} for each in some)
+
+class _Fate:
+    """One error's. It was dropped if Python caught it last, and not the job. One that was never raised is neither."""
+
+    def __init__(self, raised: RaisedInWorkers) -> None:
+        self._raised = raised
+        self._thread = threading.get_native_id()
+        self._judged = self._caught = self._dropped = False
+        raised.unjudged += 1
+
+    def note_look(self, error: TidewaterError) -> None:
+        """A worker that logs its error on the way out has not dealt with it."""
+        if any(_is_pythons_report(frame) for frame, _ in walk_stack(sys._getframe())):
+            self.drop(error)
+        elif threading.get_native_id() != self._thread or _ended_its_worker(error):
+            self._raised.read = True
+
+    def judge(self, error: TidewaterError) -> None:
+        if self._judged:
+            return
+        self._judged = True
+        if _ended_its_worker(error):
+            _drop(error)
+        elif error.__traceback__ is not None and not self._dropped:
+            self._caught = True
+            self._raised.caught += 1
+        self._raised.unjudged -= 1
+        self._raised.any_judged = True
+
+    def drop(self, error: TidewaterError) -> None:
+        """An error that seemed caught may yet turn out to have gone with another, or with a task."""
+        if error.__traceback__ is not None:
+            self._raised.caught -= self._caught
+            self._caught = False
+            self._dropped = self._raised.dropped = True
+
+
+def _drop(raised: BaseException | None) -> None:
+    for error in errors_in(raised, besides=None):
+        if isinstance(error, TidewaterError) and isinstance(error._watcher, _Fate):
+            error._watcher.drop(error)
+
+
+def _ended_its_worker(error: BaseException) -> bool:
+    """A traceback begins where its error was last caught."""
+    caught_in = error.__traceback__ and error.__traceback__.tb_frame.f_globals.get("__name__")
+    return caught_in in _POOLS or (caught_in == "threading" and threading.excepthook is threading.__excepthook__)
+
+
+def _is_pythons_report(frame: FrameType) -> bool:
+    """Whether it prints an error that has ended a thread, a task or a callback. uvloop shows only in the logger."""
+    if frame.f_code is logging.Logger.handle.__code__:
+        return frame.f_locals["self"].name in ("asyncio", "concurrent.futures")
+    if frame.f_globals is vars(threading) and frame.f_code.co_name == "invoke_excepthook":
+        return threading.excepthook is threading.__excepthook__
+    return frame.f_code is asyncio.BaseEventLoop.call_exception_handler.__code__
+
+
+def judge_living_errors() -> None:
+    """For the exit. Only the collector knows the futures of asyncio's that an error has reached."""
+    for each in gc.get_objects():
+        if issubclass(type(each), TidewaterError) and each._watcher is not None:
+            each._watcher.judge(each)
+        # This is the mark by which asyncio itself reports an exception that was never retrieved.
+        elif issubclass(type(each), asyncio.Future) and each._log_traceback:
+            _drop(each._exception)
