@@ -7,6 +7,7 @@ An independent model-run reading of the journal and the manual listed these. No 
 | case | fix | test, which failed first |
 | --- | --- | --- |
 | A stream's failure only ends a Python thread, or lies in a pool's future or a task that nobody reads | [The exit fails](failure-ends-a-thread.md) | `test_logged_errors.py` |
+| A stream's failure only ends a Java thread, or a task given to `execute` | [The exit fails](k112-failure-ends-a-java-thread.md) | `EndedThreadsTest` |
 | `from os import _exit` or `execv` came before the import | The import replaces them in every loaded module | `test_unheard_exits.py` |
 | `convert_rows` dropped nanoseconds | [It rejects the row](x14-conversion-drops-nanoseconds.md) | |
 
@@ -15,9 +16,9 @@ An independent model-run reading of the journal and the manual listed these. No 
 | case | why it stays |
 | --- | --- |
 | `Runtime.halt`, or an `_exit` that was kept in an object | No code runs after either. Only an `append` that always waited would help. `test_known_exits.py` has the second |
-| A Java error lies in the job's own thread, executor or future | It was thrown in the job's code. Java's errors do not record where they were caught, so Python's way is closed, and a `FutureTask` tells nobody whether it was read. A handler for bare threads alone was not tried. `RefusedStagesTest` has the executor's case |
-| A pipe's producer dies between two rows | The reader gets the same bytes and the same end as from a shorter input. Only the shell is given the producer's status. `test_load_choices.py` shows it |
-| Java's time objects are cut to microseconds | The manual of 0.3.0 promises it, and a refusal would fail nearly every `Instant.now()` on Linux. Nothing in an `Instant` says whether its digits were meant. Sparing only times near the present would refuse the same rows when they are replayed. `KnownTimesTest` shows it |
+| A Java error lies in the job's own future | A `FutureTask` stores an error without touching it, and no public call gives the task that is running. So the library sees the same when a task catches the error and stores its rows elsewhere, which 0.3.0 documents as enough. `RefusedStagesTest` shows it |
+| A pipe's producer dies between two rows | The reader gets the same bytes and the same end as from a shorter input. Only the shell is given the producer's status. Watching the pipe's other end through `/proc` cannot work either: a short producer is dead and reaped before the JVM has started. Asking for an end mark would refuse every documented pipe. `test_load_choices.py` shows it |
+| Java's time objects are cut to microseconds | The manual of 0.3.0 promises it, and a refusal would fail nearly every `Instant.now()` on Linux. `Instant.parse(now.toString())` equals `now`, so no rule on values can take the one and refuse the other. Sparing only times near the present would refuse the same rows when they are replayed. Keeping the digits needs a new column type. `KnownTimesTest` shows it |
 | Clients of 0.2 round a widened float | They send a float, which a node cannot tell from a true one |
 
 ## Not silent, or no loss

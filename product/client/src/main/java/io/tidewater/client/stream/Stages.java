@@ -12,12 +12,14 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Finds the errors of writers that ended a stage of a writer's future. Such an error reaches the application only if it
- * asks for that stage's result. The stages are looked over, since one that runs at once tells no listener. Thread-safe.
+ * Finds the errors of writers that ended a thread, or a stage of a writer's future. The application hears of the latter
+ * only if it asks for that stage's result. The stages are looked over, since one that runs at once tells no listener.
+ * Thread-safe.
  */
 final class Stages {
     private static final int LEAST_BETWEEN_LOOKS = 64;
@@ -38,7 +40,8 @@ final class Stages {
     private static final Map<Throwable, List<Telling>> TELLINGS = new WeakHashMap<>();
 
     /** A writer's end was thrown at the application. */
-    private record Telling(Runnable onSwallowed, Consumer<Throwable> onThrownAgain, AtomicBoolean swallowed) {
+    private record Telling(
+            Runnable onSwallowed, Consumer<Throwable> onThrownAgain, BooleanSupplier isNews, AtomicBoolean swallowed) {
         /** It counts only once, though the error may lie in many stages. */
         void swallow() {
             if (!swallowed.getAndSet(true)) {
@@ -88,7 +91,7 @@ final class Stages {
         var done = new HashSet<Outcome<?>>();
         for (Outcome<?> stage : all) {
             if (stage.isDone()) {
-                stage.failure().ifPresent(thrown -> noteSwallowed(thrown, seen));
+                stage.failure().ifPresent(thrown -> noteSwallowed(thrown, seen, Telling::swallow));
                 done.add(stage);
             }
         }
@@ -103,19 +106,41 @@ final class Stages {
      *
      * @param onSwallowed runs if it ends a stage
      * @param onThrownAgain gets what a wait for that stage then throws
+     * @param isNews whether {@code onSwallowed} is to run if it ends a thread, too
      */
-    static void noteTelling(Throwable thrown, Runnable onSwallowed, Consumer<Throwable> onThrownAgain) {
+    static void noteTelling(
+            Throwable thrown, Runnable onSwallowed, Consumer<Throwable> onThrownAgain, BooleanSupplier isNews) {
         synchronized (TELLINGS) {
             TELLINGS.computeIfAbsent(thrown, first -> new ArrayList<>())
-                    .add(new Telling(onSwallowed, onThrownAgain, new AtomicBoolean()));
+                    .add(new Telling(onSwallowed, onThrownAgain, isNews, new AtomicBoolean()));
         }
     }
 
+    /** What ends this thread is only printed, unless the application has a handler for it. */
+    static void watchThisThread() {
+        Thread current = Thread.currentThread();
+        Thread.UncaughtExceptionHandler usual = current.getUncaughtExceptionHandler();
+        // The launcher fails for its own thread.
+        if (usual.getClass() != ThreadGroup.class || current.getName().equals("main")) {
+            return;
+        }
+        current.setUncaughtExceptionHandler((thread, thrown) -> {
+            if (Thread.getDefaultUncaughtExceptionHandler() == null) {
+                noteSwallowed(thrown, new HashSet<>(), telling -> {
+                    if (telling.isNews.getAsBoolean()) {
+                        telling.swallow();
+                    }
+                });
+            }
+            usual.uncaughtException(thread, thrown);
+        });
+    }
+
     /** An error is suppressed by the source's own in whenComplete, and by the block's when a try statement closes. */
-    private static void noteSwallowed(Throwable thrown, Set<Throwable> seen) {
+    private static void noteSwallowed(Throwable thrown, Set<Throwable> seen, Consumer<Telling> swallow) {
         for (Throwable cause : causesOf(thrown).filter(seen::add).toList()) {
-            tellingsBy(cause).forEach(Telling::swallow);
-            Stream.of(cause.getSuppressed()).forEach(also -> noteSwallowed(also, seen));
+            tellingsBy(cause).forEach(swallow);
+            Stream.of(cause.getSuppressed()).forEach(also -> noteSwallowed(also, seen, swallow));
         }
     }
 

@@ -37,6 +37,7 @@ public final class StreamWriter {
     private final OpenWriters writers;
     private final int firstSchemaId;
     private final long era;
+    private final Turn turn;
 
     private volatile TableDefinition table;
     private long nextOffset;
@@ -104,6 +105,7 @@ public final class StreamWriter {
         this.firstSchemaId = table.history().firstWithCurrentNames();
         this.name = opened.name();
         this.era = opened.era();
+        this.turn = new Turn(table.id() + "/" + name);
         this.options = options;
         this.pipeline = pipeline;
         this.nextOffset = opened.nextOffset();
@@ -148,6 +150,7 @@ public final class StreamWriter {
     }
 
     private void noteResuming() {
+        turn.take();
         doubtedBefore.forEach(StreamWriter::excuse);
         doubtedBefore = List.of();
     }
@@ -358,7 +361,8 @@ public final class StreamWriter {
         } else if (!writers.inCallback()) {
             tellings++;
             TidewaterException loss = unreported == null ? reported : unreported;
-            Stages.noteTelling(thrown, () -> noteSwallowed(loss, 1), this::noteReported);
+            Stages.noteTelling(thrown, () -> noteSwallowed(loss, 1), this::noteReported, () -> !turn.isPassed());
+            Stages.watchThisThread();
             reported = loss;
             unreported = null;
             track();
@@ -420,7 +424,7 @@ public final class StreamWriter {
             unreported = new TidewaterException(end.code(), "a callback appended, but " + end.getMessage(), end);
             track();
         }
-        Stages.noteTelling(refusal, () -> noteSwallowed(end, 0), this::noteReported);
+        Stages.noteTelling(refusal, () -> noteSwallowed(end, 0), this::noteReported, () -> false);
         throw refusal;
     }
 

@@ -1,0 +1,92 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.connect;
+import static io.tidewater.client.ShutdownHooksTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The JVM only prints an error that ends a thread. */
+@Timeout(120)
+class EndedThreadsTest {
+    private final Tidewater client = connect(
+            Duration.ofSeconds(100),
+            append -> CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced")));
+    private final TableWriter writer = client.stream("web.clicks", "job");
+
+    @Test
+    void aFailureThatOnlyEndsThreadsIsReported() throws Exception {
+        inThread(this::work);
+        inThread(writer::flush);
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catches", "catches later", "has a handler", "abandons", "resumes", "has replaced it"})
+    void unlessTheJob(String does) throws Exception {
+        if (does.equals("has replaced it")) {
+            resume();
+        }
+        inThread(() -> {
+            switch (does) {
+                case "catches" -> {
+                    assertThatThrownBy(this::work);
+                    throw new IllegalStateException("another error");
+                }
+                case "has a handler" -> Thread.currentThread().setUncaughtExceptionHandler((thread, thrown) -> {});
+                default -> {}
+            }
+            work();
+        });
+        switch (does) {
+            case "catches later" -> assertThatThrownBy(writer::flush).hasMessageContaining("fenced");
+            case "abandons" -> writer.async().abandon();
+            case "resumes" -> resume();
+            default -> {}
+        }
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    void itFailsTheJvmToo() throws Exception {
+        assertThat(run(Job.class, ""))
+                .contains("Exception in thread", "may not be stored")
+                .endsWith("exit 1");
+    }
+
+    private void work() {
+        try (writer) {
+            writer.append(ROW).join();
+        }
+    }
+
+    private void resume() {
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+    }
+
+    private static void inThread(Runnable task) throws InterruptedException {
+        var thread = new Thread(task);
+        thread.start();
+        thread.join();
+    }
+
+    static final class Job {
+        private Job() {}
+
+        public static void main(String[] arguments) throws InterruptedException {
+            inThread(new EndedThreadsTest()::work);
+        }
+    }
+}
