@@ -5,7 +5,7 @@ from uuid import uuid4
 import polars
 import pyarrow as pa
 import pytest
-from conftest import Cluster, known
+from conftest import Cluster
 from test_values import post
 
 from tidewater import Client, TidewaterError
@@ -74,7 +74,23 @@ def test_its_struct_may_fill_a_map(tw: Client) -> None:
     assert stored_beside_an_object(tw, pa.map_(pa.string(), pa.int64()), {"a": "1"}) == [("a", 1)]
 
 
-@known("N511: a struct that Arrow's rules refuse whole is judged only as a dict")
-def test_a_struct_that_fills_a_map_keeps_its_zeros(tw: Client) -> None:
+NUMBERS = pa.map_(pa.string(), pa.int64())
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (NUMBERS, {"a": "1", "A": "007"}),
+        (pa.list_(NUMBERS), [{"a": "1"}, {"a": "007"}]),
+        (NUMBERS, [{"key": "a", "value": "007"}]),
+        (pa.struct({"a": pa.int64()}), {"A": "007", "new": 2}),
+    ],
+)
+def test_either_way_it_keeps_its_zeros(tw: Client, kind: pa.DataType, value: object) -> None:
     with pytest.raises(TidewaterError, match="leading zeros"):
-        stored_beside_an_object(tw, pa.map_(pa.string(), pa.int64()), {"a": "007"})
+        stored_beside_an_object(tw, kind, value)
+
+
+def test_but_text_beside_a_number_may_have_them(tw: Client) -> None:
+    value = {"a": 1, "s": "007", "new": "008"}
+    assert stored_beside_an_object(tw, pa.struct({"a": pa.int64(), "s": pa.string()}), value) == value

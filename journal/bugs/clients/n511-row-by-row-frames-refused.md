@@ -1,4 +1,4 @@
-# Polars frames that travel row by row were refused whole (N511; partly open)
+# Polars frames that travel row by row were refused whole (N511)
 
 Found by an independent model-run test of the fixes to the clients. Beside an `Object` column, a struct could neither bring a field nor fill a map, as it can in 0.3.0.
 
@@ -8,4 +8,7 @@ Found by an independent model-run test of the fixes to the clients. Beside an `O
 
 **Tests.** Two in `test_declared_text.py`, which failed first.
 
-**Open.** In those two cases `007` becomes 7, as in 0.3.0. The same file has an expected failure. No fix was tried.
+**The rest.** In those two cases `007` still became 7, as in 0.3.0, since Arrow's rules refused the column whole before they saw its values.
+The client now finds the place that each text would fill, and has the node judge only the texts. `test_either_way_it_keeps_its_zeros` was an expected failure, and has more shapes now.
+
+**Cost.** Such a frame's columns of text are walked once more in Python, if they are meant for numbers. The refusal names the column and the value, but not the field.

@@ -239,21 +239,35 @@ class Fitter:
         self, rows: list[dict[str, Any]], typed: dict[str, Any], rejected: dict[int, str], *, declared: bool = True
     ) -> list[pa.Table]:
         """Rows that were made from these columns, among others. Text that was declared so is judged as Arrow first."""
-        numbers = {field.name.strip().lower(): field for field in self.schema if _frames.holds(field.type, _is_number)}
-        refused: dict[int, str] = {}
-        for name, column in typed.items() if declared else ():
-            if (field := numbers.get(name.strip().lower())) and (text := _frames.readable_text(column)) is not None:
-                alone = Fitter(pa.schema([field]), self._convert, self._on_rejected)
-                try:
-                    alone._from_arrow(pa.table([text], [field.name]), refused, declared=True)
-                except TidewaterError as refusal:
-                    # Whatever else is wrong, the rows are judged for it, and they may bring fields or fill a map.
-                    if refusal.code is not ErrorCode.BAD_ROWS or "leading zeros" in refusal.message:
-                        raise
+        refused = self._losing_zeros(rows, typed) if declared else {}
+        if refused and self._on_rejected is None:
+            raise _refusal(*min(refused.items()))
         rows = self._with_singles(rows, {name: column.type for name, column in typed.items()})
         parts = self._from_dicts([None if at in refused else row for at, row in enumerate(rows)], rejected)
         rejected |= refused
         return parts
+
+    def _losing_zeros(self, rows: list[dict[str, Any]], typed: dict[str, Any]) -> dict[int, str]:
+        """Each text is judged alone. The rows are judged for all else, since they may bring fields or fill a map."""
+        texts: dict[pa.Field, list[tuple[int, str]]] = {}
+        for name, column in typed.items():
+            field = _field_called(name, self.schema)
+            if field is not None and _frames.holds(field.type, _is_number) and _frames.has_text(column.type):
+                for at, row in enumerate(rows):
+                    for place, text in _texts_in(row.get(name), field.type):
+                        texts.setdefault(pa.field(field.name, place), []).append((at, text))
+        refused: dict[int, str] = {}
+        for field, found in texts.items():
+            if _frames.holds(field.type, _is_number):
+                bad: dict[int, str] = {}
+                alone = Fitter(pa.schema([field]), self._convert, lambda *_: None)
+                try:
+                    alone._from_arrow(pa.table({field.name: [text for _, text in found]}), bad, declared=True)
+                except TidewaterError as refusal:
+                    if refusal.code is not ErrorCode.BAD_ROWS:
+                        raise
+                refused |= {found[at][0]: why for at, why in bad.items() if "leading zeros" in why}
+        return refused
 
     def _copies(self, rows: Iterable[Any], taken: list[tuple[Any, Any]]) -> Iterator[Any]:
         """Each row as it is when it is given. For a handler, `taken` gets the job's own object beside it."""
@@ -527,6 +541,29 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
 
 def _is_number(arrow: pa.DataType) -> bool:
     return bool(pa.types.is_integer(arrow) or pa.types.is_floating(arrow) or pa.types.is_decimal(arrow))
+
+
+def _field_called(name: str, fields: pa.Schema | pa.StructType) -> pa.Field | None:
+    if (exact := fields.get_field_index(name)) >= 0:
+        return fields.field(exact)
+    return next((field for field in fields if field.name.strip().lower() == name.strip().lower()), None)
+
+
+def _texts_in(value: Any, place: pa.DataType) -> Iterator[tuple[pa.DataType, str]]:
+    """Each with the type of the place that it would fill."""
+    inner: Iterable[tuple[Any, pa.DataType]] = ()
+    if isinstance(value, str):
+        yield place, value
+    elif isinstance(value, dict) and pa.types.is_map(place):
+        inner = [(item, place.item_type) for item in value.values()]
+    elif isinstance(value, dict) and pa.types.is_struct(place):
+        inner = [(item, field.type) for name, item in value.items() if (field := _field_called(str(name), place))]
+    elif isinstance(value, tuple) and pa.types.is_struct(place):
+        inner = zip(value, [field.type for field in place], strict=False)
+    elif isinstance(value, list) and place.num_fields and not pa.types.is_struct(place):
+        inner = [(item, place.field(0).type) for item in value]
+    for item, kind in inner:
+        yield from _texts_in(item, kind)
 
 
 def _is_vague(sample: pa.DataType) -> bool:

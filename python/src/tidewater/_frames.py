@@ -2,7 +2,6 @@
 
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping
-from contextlib import suppress
 from datetime import date
 from decimal import Decimal
 from math import isnan
@@ -197,15 +196,8 @@ def typed_columns_of(frame: Any) -> dict[str, pa.Array]:
     return columns
 
 
-def readable_text(column: pa.Array | pa.ChunkedArray) -> pa.ChunkedArray | None:
-    """A column that has text in it, laid out so that a node can read it."""
-    if not holds(column.type, lambda part: getattr(part, "value_type", part) in (*_TEXT, pa.string_view())):
-        return None
-    table = sliceable(pa.table([column], ["column"]))
-    if table is None:
-        with suppress(pa.ArrowException, OverflowError):
-            table = sliceable(pa.table([column.to_pylist()], ["column"]))
-    return None if table is None else table.column(0)
+def has_text(arrow: pa.DataType) -> bool:
+    return holds(arrow, lambda part: getattr(part, "value_type", part) in (*_TEXT, pa.string_view()))
 
 
 def with_named_index(frame: Any) -> Any:
