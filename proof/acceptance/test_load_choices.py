@@ -394,6 +394,22 @@ def test_a_column_that_is_named_by_a_year_has_a_say_in_its_type(cluster: Cluster
     assert str(max(cluster.scan(table)["2023"].to_pylist())) == "12345678901234567.89"
 
 
+def test_alone_such_a_file_is_told_why_it_brings_no_column(cluster: Cluster) -> None:
+    place("x.csv").write_text("country,2023\nPeru,5\nChad,7\n")
+    said = cluster.run("append", gaining(cluster, "country string"), "x.csv", expect=1).stderr.decode()
+    assert "x.csv can bring no column" in said and "looks like a row of values" in said, said
+
+
+@known("N388: a header that has a number cannot be told from a first row that holds a column's name")
+def test_a_header_brings_a_column_that_is_named_by_a_year(cluster: Cluster) -> None:
+    place("x.csv").write_text("country,2023\nPeru,5\nChad,7\n")
+    command = [LAUNCHER, "append", table := gaining(cluster, "country string"), "x.csv"]
+    subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
+    stored = cluster.scan(table)
+    with the_fault():
+        assert stored.shape == (2, 2)
+
+
 def test_a_first_row_that_holds_a_columns_name_is_no_header(cluster: Cluster) -> None:
     place("x.csv").write_text("17,email,ann@x.org\n18,ads,bob@x.org\n")
     cluster.run("append", table := gaining(cluster, "id long, channel string, email string"), "x.csv", expect=1)

@@ -95,6 +95,23 @@ def test_an_empty_input_empties_no_day_unless_that_is_asked_for(cluster: Cluster
     assert stored(cluster, table) == FIRST_ROWS[:1]
 
 
+@pytest.mark.parametrize("name", ["b.arrow", "b.FEATHER", "b.parquet"])
+def test_nor_does_a_file_that_was_never_written_take_its_share(
+    cluster: Cluster, table: str, tmp_path: Path, name: str
+) -> None:
+    (tmp_path / "a.csv").write_text("id,day\n50,5\n")
+    for empty in (name, "none.csv", "000000_0"):
+        (tmp_path / empty).touch()
+    words = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
+    words += ["--replace", "day = 5", "--yes"]
+
+    assert f"{name} has no bytes" in cluster.run(*words, expect=1).stderr.decode()
+    assert stored(cluster, table) == FIRST_ROWS
+
+    (tmp_path / name).unlink()
+    assert b"Committed 1 row" in cluster.run(*words).stdout
+
+
 def test_a_follower_hears_of_every_replacement_whose_rows_it_gets(cluster: Cluster, table: str) -> None:
     def position_in(said: bytes) -> str:
         return re.findall(r"position:? (\d+-\w+)", said.decode())[-1]

@@ -2,13 +2,15 @@
 
 import io
 import json
+from contextlib import closing
+from http.client import HTTPConnection
 from types import SimpleNamespace
 from urllib.request import Request, urlopen
 from uuid import uuid4
 
 import pyarrow as pa
 import pytest
-from conftest import Cluster
+from conftest import Cluster, known
 from test_values import post
 
 from tidewater import Client, _parquet, _schema
@@ -73,3 +75,18 @@ def test_a_body_that_came_out_empty_replaces_no_rows(tw: Client, cluster: Cluste
     assert tw.scan(table).count() == 1
     post(cluster, f"{job}/commit-parts", json.dumps(of_parts).encode())
     assert tw.scan(table).count() == 0
+
+
+@known("N127: an empty file that is sent with no content type is byte for byte the documented commit without rows")
+def test_nor_does_one_without_a_content_type(tw: Client, cluster: Cluster) -> None:
+    table = tw.create_table(f"cut.t{uuid4().hex}", {"id": "int64"}).name
+    post(cluster, f"/{table}/rows", b'{"id": 1}')
+    job = f"/{table}/transactions/job"
+    commit = f"/v1/tables{job}/commit?handle={post(cluster, f'{job}/open')['handle']}&replace=id%3D1"
+
+    with closing(HTTPConnection(cluster.urls[0].removeprefix("http://"))) as node:
+        node.request("POST", commit, body=b"")
+        assert node.getresponse().status in (200, 400)
+
+    if tw.scan(table).count() == 0:
+        pytest.fail("the rows were replaced by nothing")

@@ -1,5 +1,6 @@
 package io.tidewater.cli.rows;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
@@ -7,8 +8,9 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.command.Session;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /** Has a table that has opted in gain the columns of a load's files. */
 final class GainedColumns {
@@ -21,19 +23,20 @@ final class GainedColumns {
             return table;
         }
         var found = NewColumns.ofFiles(table.schema());
-        var unread = new ArrayList<Input>();
+        var unread = new LinkedHashMap<Input, TidewaterException>();
         for (Input input : inputs) {
-            if (!input.show(table.schema(), found)) {
-                unread.add(input);
-            }
+            input.show(table.schema(), found).ifPresent(why -> unread.put(input, why));
         }
         Schema ofTheOthers = found.result().orElse(null);
+        for (var each : unread.entrySet()) {
+            // A header such as 2023 is known for one once another file has brought that column.
+            Optional<TidewaterException> why = ofTheOthers == null
+                    ? Optional.of(each.getValue())
+                    : each.getKey().show(table.history().with(ofTheOthers), found);
+            why.ifPresent(cause -> notes.accept(each.getKey().name() + " can bring no column: " + cause.getMessage()));
+        }
         if (ofTheOthers == null) {
             return table;
-        }
-        // A header such as 2023 is known for one once another file has brought that column.
-        for (Input input : unread) {
-            input.show(table.history().with(ofTheOthers), found);
         }
         Schema brought = found.result().orElse(ofTheOthers);
         TableDefinition wanted = table.withSchema(table.history().with(brought));

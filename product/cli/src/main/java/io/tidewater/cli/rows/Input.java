@@ -153,8 +153,8 @@ public final class Input {
         return folders.addTo(ownSchema());
     }
 
-    /** Reads it once more than loading it does, so a pipe is kept on disk. If it gives false, the load says what is wrong. */
-    boolean show(Schema table, NewColumns columns) throws IOException {
+    /** Reads it once more than loading it does, so a pipe is kept on disk. Gives the reason if it cannot be read. */
+    Optional<TidewaterException> show(Schema table, NewColumns columns) throws IOException {
         pin();
         try {
             if (streamed.isPresent()) {
@@ -166,9 +166,11 @@ public final class Input {
                     rowsOf(parquet).show(table, notes, columns);
                 }
             }
-            return true;
+            return Optional.empty();
+        } catch (EmptyInputException noRows) {
+            return Optional.empty();
         } catch (TidewaterException malformed) {
-            return false;
+            return Optional.of(malformed);
         }
     }
 
@@ -231,6 +233,18 @@ public final class Input {
     /** The last line of a pipe, if the last read left it out for having no line break. */
     Optional<UnendedLine> unendedLine() {
         return Optional.ofNullable(unendedLine);
+    }
+
+    /** An empty Arrow or Parquet file has a schema, so one of no bytes may stand for rows that were never written. */
+    void refuseIfNeverWritten() throws IOException {
+        boolean isNeverEmpty =
+                InputFlags.isNamedParquet(name) || FileFormat.ofFileName(name).equals(Optional.of(FileFormat.ARROW));
+        if (file != null && isNeverEmpty && Files.size(file) == 0) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_ROWS,
+                    name + " has no bytes, so its writer may have died, and this run replaced nothing."
+                            + " Write it again, or delete it if it should have no rows");
+        }
     }
 
     /** For a load that stores all of its rows or none. */

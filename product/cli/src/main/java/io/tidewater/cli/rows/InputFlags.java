@@ -165,12 +165,16 @@ public final class InputFlags {
         if (format != null) {
             return format == Format.PARQUET ? Optional.empty() : Optional.of(FileFormat.valueOf(format.name()));
         }
-        if (fileName.matches("(?is).*\\.(parquet|parq|pq)(\\.gz)?") || (file != null && isParquet(file))) {
+        if (isNamedParquet(fileName) || (file != null && isParquet(file))) {
             return Optional.empty();
         }
         return Optional.of(FileFormat.ofFileName(fileName)
                 .orElseThrow(() -> badUsage("the name \"" + fileName
                         + "\" does not say its format: add --format csv, jsonl, parquet or arrow")));
+    }
+
+    static boolean isNamedParquet(String fileName) {
+        return fileName.matches("(?is).*\\.(parquet|parq|pq)(\\.gz)?");
     }
 
     /** Hive and Athena give their Parquet files no extension. The byte after the magic opens a page's header. */

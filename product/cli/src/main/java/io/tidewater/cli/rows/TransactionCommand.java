@@ -185,6 +185,11 @@ public final class TransactionCommand implements Group {
                 }
             }
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
+            if (replace != null) {
+                for (Input input : load.inputs()) {
+                    input.refuseIfNeverWritten();
+                }
+            }
             // A number that is used can store nothing more, and only the node can tell whether this repeats it.
             load.refuseFoldersOfLaterNames(
                     known,
