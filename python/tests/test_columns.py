@@ -135,3 +135,14 @@ def test_a_post_finds_a_table_whose_field_ids_are_large(tw: Client, cluster: Clu
     tw.add_column(name, "late", "long")
 
     assert post(cluster, f"/{name}/rows", b'{"id": 1}').get("rows") == 1
+
+
+def test_two_new_columns_of_one_name_are_refused_beside_objects_too(tw: Client, table: str) -> None:
+    clicks = pandas.DataFrame({"id": [1], "count": [10], "tags": [["a"]]})
+    frame = pandas.concat([clicks, pandas.DataFrame({"count": [30]})], axis=1)
+    views = pa.table([[1], [10], pa.array([["a"]], pa.list_view(pa.string())), [30]], list(frame.columns))
+
+    with tw.stream(table, "job") as stream:
+        for rows in (frame, views):
+            with pytest.raises(TidewaterError, match="appears twice"):
+                stream.append(rows)

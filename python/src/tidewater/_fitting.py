@@ -6,7 +6,7 @@ behind a refused one would give one offset two meanings, and a late copy of the 
 """
 
 import re
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
@@ -413,6 +413,9 @@ class Fitter:
 
     def _check_columns(self, names: list[str], samples: list[pa.Array | pa.ChunkedArray]) -> None:
         """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
+        for name, count in Counter(names).items():
+            if count > 1:
+                raise TidewaterError(ErrorCode.BAD_ROWS, f'column "{name}": the name appears twice')
         with_maps = {field.name.lower() for field in self.schema if _frames.holds(field.type, pa.types.is_map)}
         # In a row a struct is a dict, which a map takes.
         samples = [
