@@ -416,6 +416,48 @@ def test_a_first_row_that_holds_a_columns_name_is_no_header(cluster: Cluster) ->
     assert cluster.scan(table).shape == (0, 3)
 
 
+@pytest.mark.parametrize(
+    "rows", ["ann,01/02/2024\nbo,03/02/2024\n", 'ann,"1.000,5"\nbo,"2,5"\n', "ann,NA\nbo,7\n", "ann,007\nbo,7\n"]
+)
+def test_nor_is_one_whose_values_are_not_plainly_spelt(cluster: Cluster, rows: str) -> None:
+    place("x.csv").write_text(rows)
+    words = ["append", gaining(cluster, "name string"), "x.csv", "--date-order", "dmy", "--decimal-mark", "comma"]
+    assert b"looks like a row of values" in cluster.run(*words, expect=1).stderr
+
+
+def test_a_leading_tab_shows_the_separator_of_a_single_column(cluster: Cluster) -> None:
+    pd.DataFrame({"url": ["/a", "/b"]}).to_csv("x.csv", sep="\t")
+    assert load(cluster, "x.csv", columns="url string") == [("/a",), ("/b",)]
+    place("x.csv").write_text("\n\tid,url\n\t1,/a\n")
+    assert load(cluster, "x.csv", columns="id long, url string") == [(1, "/a")]
+
+
+IDS = [9007199254740993, 5, 7]
+
+
+@pytest.mark.parametrize("form", ["parquet", "feather"])
+def test_a_stored_index_is_left_out_only_if_no_value_is_lost(cluster: Cluster, form: str) -> None:
+    def saved(index: list[int], name: str | None = None) -> str:
+        getattr(pd.DataFrame({"id": IDS}, pd.Index(index, name=name)), f"to_{form}")(f"x.{form}")
+        return f"x.{form}"
+
+    assert "would be lost" in refusal(cluster, saved([5000000000000, 1, 9]))
+    assert "would be lost" in refusal(cluster, saved([-7, 1, 9]))
+    assert "has this name too" in refusal(cluster, saved([4, 1, 9], "id"))
+    assert len(load(cluster, saved([4, 1, 9]))) == len(load(cluster, saved(IDS, "id"))) == 3
+    assert load(cluster, saved(IDS), columns="id long, __index_level_0__ long")[-1] == (IDS[0], IDS[0])
+
+
+@known("N564: pandas saves no index's name in JSON, so small ids look like the row numbers of a sample")
+def test_a_named_index_in_json_is_not_left_out(cluster: Cluster) -> None:
+    pd.DataFrame({"n": [1, 2, 3]}, pd.Index([501, 77, 9], name="user")).to_json("x.json")
+    command = [LAUNCHER, "append", table := gaining(cluster, "n long"), "x.json"]
+    subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
+    stored = cluster.scan(table)
+    with the_fault():
+        assert stored.shape != (3, 1)
+
+
 @pytest.mark.parametrize(("ending", "nothing"), [("csv", b"id\n"), ("jsonl.gz", b""), ("json", b"[]")])
 def test_equal_files_without_rows_are_no_copies(cluster: Cluster, ending: str, nothing: bytes) -> None:
     save("out/x.csv", 1)

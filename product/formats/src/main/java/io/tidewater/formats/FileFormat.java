@@ -57,7 +57,7 @@ public enum FileFormat {
             case CSV -> new CsvBatchReader(Gunzip.ifGzipped(in), target, csv, reading);
             case JSONL -> new JsonLinesReader(Gunzip.ifGzipped(in), target, reading);
             case ARROW ->
-                BatchReader.converting(new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex(), target, reading);
+                new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex().convertedTo(target, reading);
         };
     }
 

@@ -225,7 +225,7 @@ public final class Input {
                 try (InputStream bytes = new BufferedInputStream(Gunzip.ifGzipped(open()))) {
                     JoinedFiles.refuse(bytes::read, "PAR1", parquet.unlistedBytes());
                 }
-                drain(BatchReader.converting(rowsOf(parquet), table, reading), skip, sink);
+                drain(rowsOf(parquet).convertedTo(table, reading), skip, sink);
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * pandas and R save a frame's index unasked. One that has no name and holds row numbers is left out. Any other may be
@@ -34,10 +35,15 @@ public final class UnnamedIndex {
         return to - from == 1 || (to > from && to - from <= MOST_DIGITS && text[from] != '0');
     }
 
+    public static boolean isRowNumber(@Nullable Object value) {
+        char[] text = String.valueOf(value).toCharArray();
+        return isRowNumber(text, 0, text.length);
+    }
+
     /** The schema of a table that is made like a file. */
     public static Schema without(Schema stored, Consumer<String> notes) {
         List<Field> kept = stored.fields().stream()
-                .filter(field -> !holdsRowNumbers(field))
+                .filter(field -> !mayHoldRowNumbers(field))
                 .toList();
         if (kept.size() < stored.size()) {
             notes.accept(NOTE);
@@ -65,7 +71,7 @@ public final class UnnamedIndex {
         if (!isIndex(field) || target.indexOf(field.name()) >= 0) {
             return true;
         }
-        if (!holdsRowNumbers(field)) {
+        if (!mayHoldRowNumbers(field)) {
             throw new BadRowException("the frame's index has no name, and holds " + field.type()
                             + " values that would be lost: " + HINT)
                     .within(field.name());
@@ -78,7 +84,7 @@ public final class UnnamedIndex {
                 && STORED_NAME.matcher(field.name()).matches();
     }
 
-    private static boolean holdsRowNumbers(Field field) {
+    public static boolean mayHoldRowNumbers(Field field) {
         return isIndex(field) && (field.type().equals(Type.LONG) || field.type().equals(Type.INT));
     }
 }

@@ -14,12 +14,15 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.batch.UnnamedIndex;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -50,6 +53,10 @@ public final class PandasIndex implements BatchReader {
     private final List<Range> namesakes = new ArrayList<>();
 
     private final Set<Range> unlikeTheirColumn = new HashSet<>();
+
+    /** A level with a column's name is stored as if it had none. This gives that name, by the stored one. */
+    private final Map<String, String> storedNamesakes = new HashMap<>();
+
     private long rowsDone;
 
     /** @param metadata what the file has under the key {@code pandas}, if anything */
@@ -70,6 +77,46 @@ public final class PandasIndex implements BatchReader {
 
     public Schema schema() {
         return schema;
+    }
+
+    /** The rows as a table's. It refuses a stored index that cannot be left out without a loss. */
+    public BatchReader convertedTo(Schema table, Reading reading) {
+        List<String> unwanted = stored.fields().stream()
+                .filter(field -> UnnamedIndex.mayHoldRowNumbers(field) && table.indexOf(field.name()) < 0)
+                .map(Field::name)
+                .toList();
+        BatchReader checked = () -> {
+            RowBatch batch = next();
+            if (batch != null) {
+                unwanted.forEach(level -> checkNoLoss(batch, level));
+            }
+            return batch;
+        };
+        return BatchReader.converting(checked, table, reading);
+    }
+
+    private void checkNoLoss(RowBatch batch, String level) {
+        String name = storedNamesakes.get(level);
+        int index = batch.schema().indexOf(level);
+        int column = name == null ? -1 : batch.schema().indexOf(name);
+        for (int row = 0; row < batch.rowCount(); row++) {
+            Object value = batch.get(row, index);
+            if (name == null && !UnnamedIndex.isRowNumber(value)) {
+                throw new BadRowException("the frame's index has no name, and holds values that would be lost, such as "
+                                + value + ": " + UnnamedIndex.HINT)
+                        .within(level);
+            }
+            if (name != null
+                    && value instanceof Number number
+                    && !isCastOf(number.longValue(), batch.get(row, column))) {
+                throw unlikeItsColumn(name);
+            }
+        }
+    }
+
+    private static BadRowException unlikeItsColumn(String name) {
+        return new BadRowException("the frame's index has this name too, and other values; rename one of them")
+                .within(name);
     }
 
     /** Shows the rows, if they have anything that the table lacks. Another file may declare another type for it. */
@@ -151,14 +198,13 @@ public final class PandasIndex implements BatchReader {
         for (Range range : namesakes) {
             // One that does not fit is left over from before the rows were filtered, and pandas ignores it too.
             if (range.fits(rowsDone) && unlikeTheirColumn.contains(range)) {
-                throw new BadRowException("the frame's index has this name too, and other values; rename one of them")
-                        .within(range.name());
+                throw unlikeItsColumn(range.name());
             }
         }
     }
 
-    /** It builds no tree, which for a note of 16 MiB could fill a node's heap. */
-    private static List<Range> rangesIn(String metadata) {
+    /** It also notes the stored namesakes. It builds no tree, which for a note of 16 MiB could fill a node's heap. */
+    private List<Range> rangesIn(String metadata) {
         var ranges = new ArrayList<Range>();
         try (JsonParser parser = Wire.JSON
                 .reader()
@@ -168,7 +214,9 @@ public final class PandasIndex implements BatchReader {
                 JsonStreamContext place = parser.getParsingContext();
                 if (parser.hasToken(JsonToken.START_OBJECT)
                         && place.getNestingDepth() == 3
-                        && "index_columns".equals(place.getParent().getParent().getCurrentName())) {
+                        && ("index_columns".equals(place.getParent().getParent().getCurrentName())
+                                || "columns"
+                                        .equals(place.getParent().getParent().getCurrentName()))) {
                     readLevel(parser).ifPresent(ranges::add);
                 }
                 if (ranges.size() > Limits.MAX_COLUMNS) {
@@ -182,9 +230,10 @@ public final class PandasIndex implements BatchReader {
     }
 
     /** An index without a name is only a row number. */
-    private static Optional<Range> readLevel(JsonParser parser) throws IOException {
+    private Optional<Range> readLevel(JsonParser parser) throws IOException {
         String kind = "";
         String name = null;
+        String storedAs = "";
         long start = 0;
         long stop = 0;
         long step = 0;
@@ -192,12 +241,16 @@ public final class PandasIndex implements BatchReader {
             switch (parser.currentName()) {
                 case "kind" -> kind = parser.getValueAsString("");
                 case "name" -> name = parser.hasToken(JsonToken.VALUE_NULL) ? null : parser.getValueAsString("");
+                case "field_name" -> storedAs = parser.getValueAsString("");
                 case "start" -> start = parser.getValueAsLong();
                 case "stop" -> stop = parser.getValueAsLong();
                 case "step" -> step = parser.getValueAsLong();
                 default -> {}
             }
             parser.skipChildren();
+        }
+        if (name != null && !name.equals(storedAs) && stored.indexOf(name) >= 0 && stored.indexOf(storedAs) >= 0) {
+            storedNamesakes.put(storedAs, name);
         }
         return kind.equals("range") && name != null
                 ? Optional.of(new Range(name, start, stop, step))

@@ -9,6 +9,7 @@ import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 /** Finds the schema of a CSV input from all its rows, so that the last row cannot fail a load that the first began. */
 public final class CsvInference {
     private final CsvInput input;
+    private final Notation notation;
     private final List<CsvColumnGuess> guesses;
     private long rows;
 
@@ -24,6 +26,7 @@ public final class CsvInference {
 
     private CsvInference(CsvInput input, Notation notation) {
         this.input = input;
+        this.notation = notation;
         this.guesses =
                 input.names().stream().map(_ -> new CsvColumnGuess(notation)).toList();
     }
@@ -95,15 +98,16 @@ public final class CsvInference {
     }
 
     /** Taking a first row of values for names would lose that row. */
-    private static boolean namesLookLikeValues(List<Field> fields) {
+    private boolean namesLookLikeValues(List<Field> fields) {
         List<Field> typed = fields.stream()
                 .filter(field -> !field.type().equals(Type.STRING))
                 .toList();
-        return !typed.isEmpty()
-                && typed.stream().allMatch(field -> {
-                    TypeGuess name = new TypeGuess();
-                    name.see(field.name());
-                    return !name.type().equals(Type.STRING);
-                });
+        return !typed.isEmpty() && typed.stream().map(Field::name).allMatch(this::isTypedValue);
+    }
+
+    private boolean isTypedValue(String cell) {
+        var guess = new TypeGuess();
+        guess.see(Objects.requireNonNullElse(notation.toPlain(cell), cell));
+        return !guess.type().equals(Type.STRING) || CsvInput.isMissing(cell) || cell.matches("\\d+");
     }
 }

@@ -31,7 +31,13 @@ record Dialect(char separator, boolean spaced, boolean declared) {
         String unquoted = options.quoting() == CsvOptions.Quoting.NONE
                 ? start.toString()
                 : QUOTED.matcher(start).replaceAll("q");
-        return of(unquoted.strip().lines().findFirst().orElse(""), options.namedSeparator());
+        String header = unquoted.strip().lines().findFirst().orElse("");
+        // A tab before or after a single name separates it from a column without one, such as pandas' index.
+        if (header.chars().noneMatch(c -> SEPARATORS.indexOf(c) >= 0)) {
+            header =
+                    unquoted.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+        }
+        return of(header, options.namedSeparator());
     }
 
     /** Whether the text holds a separator other than the comma. */
