@@ -6,8 +6,8 @@ import pytest
 
 from frail import FrailCluster, position_in
 from harness import PATIENCE_S, wait_until
-from repairs import NO_PACKS, TABLE, Writer, copy, create, notes, put_back, shards_of, stop_nodes
-from test_backup import NEW, refusal
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, put_back, shards_of, stop_nodes
+from test_backup import NEW, VAULT, refusal
 from test_buckets import TWO, fill
 from test_buckets import copy as copy_bucket
 
@@ -92,6 +92,41 @@ def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(
     assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
     frail.start_nodes()
     assert notes(frail) == ["kept"] + ["new"] * (writer.offset - 1)
+
+
+@pytest.mark.parametrize("first", ["commands", "nodes"])
+def test_a_split_hides_no_loss_that_a_node_has_reported(frail: FrailCluster, first: str) -> None:
+    second = frail.urls[1]
+    lose_a_row_without_trace(frail)
+    witness = (frail.directory / "0").rename(frail.directory / "aside")
+    frail.start_nodes(*NO_PACKS)
+    Writer(frail).append("new")
+    (shard,) = shards_of(frail)
+    frail.urls.append(second)
+    shutil.copytree(witness, frail.directory / "1")
+    frail.nodes.append(frail.launch_node(1))
+    assert frail.nodes[1].wait(PATIENCE_S) != 0
+    assert "has gone on without it" in frail.log()
+    del frail.urls[1]
+    marks = frail.keys("marks/")
+    # As if the split had not yet seen the mark, so that no child has one of its own.
+    delete(frail, marks)
+    frail.run("shard", "split", shard, "--yes")
+    frail.kill_nodes()
+    for key in marks:
+        frail.on_object("PUT", key, b"")
+
+    if first == "nodes":
+        frail.launch_nodes()
+        frail.await_status("but had reached.*accept-loss")
+        stop_nodes(frail)
+
+    assert b"shows that it reached" in frail.run("verify", expect=1).stdout
+    assert "but had reached" in refusal(frail, "backup", "--to", VAULT)
+    assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
+    frail.run("verify")
+    frail.start_nodes()
+    assert notes(frail) == ["kept", "new"]
 
 
 def test_an_old_damaged_swapped_or_foreign_disk_raises_no_alarm(frail: FrailCluster) -> None:

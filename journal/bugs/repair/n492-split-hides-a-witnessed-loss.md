@@ -8,7 +8,12 @@
 
 **Fix.** The mark goes to the unsplit descendants, and an ended incarnation excuses the landmark.
 
-**Still open.** A split after the marking hides the loss again. By the code, starting that node once more marks the children.
-Not tried, for lack of time: counting ancestors' marks in `HighWaterMarks.reached`. `DamageScan` takes any mark of a child for proof of a split, so it would need a question of its own.
+**A split after the marking** hid the loss again, and stayed open at first. Now a shard owes its ancestors' marks too: `HighWaterMarks.owedBy`, for `verify`, `backup`, `restore` and `accept-loss`.
+`reached` stays as it was, since `DamageScan` takes any mark of a child for proof of a split.
 
-**Tests.** `test_witnesses.py`. The later split is an expected failure in `test_known_restores.py`.
+A node cannot use that rule as it stands. A child that an accepted loss has undone is also behind its ancestor's mark, and a refusal would store a mark for a shard that does not exist.
+So a takeover inherits the mark only once it has read that the ancestor split short of it. It did that reading already.
+
+**Cost.** A split of a marked shard now shuts both children at once, as any other change of owner would.
+
+**Tests.** `test_witnesses.py`. Both cases of `test_a_split_hides_no_loss_that_a_node_has_reported` failed before.

@@ -66,6 +66,14 @@ public final class HighWaterMarks {
                 .orElse(0);
     }
 
+    /** The same for a shard whose ancestors have split. A mark that an ancestor's log never met is left to its descendants. */
+    public synchronized long owedBy(ShardId shard) {
+        return seen.entrySet().stream()
+                .filter(entry -> shard.name().startsWith(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .reduce(reached(shard), Math::max);
+    }
+
     /** The descendants of the shard that anything has named. A stranger may have named one that never was. */
     synchronized List<String> descendantsOf(ShardId shard) {
         return seen.keySet().stream()

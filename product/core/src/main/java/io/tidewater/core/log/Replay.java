@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -299,11 +300,16 @@ public final class Replay<S extends LogState> {
     /**
      * Gives what was loaded, unless the ancestor's log has passed the position that the shard had reached. Then the shard
      * starts afresh if the ancestor has split since, and is {@link Unsplit} if not. An unreadable ancestor shows nothing.
+     *
+     * @param splitAt is told where the ancestor's log ends, if it has split
      */
     CompletableFuture<Result<S>> checkDescent(
-            ShardId shard, long position, ShardId ancestor, CompletableFuture<Result<S>> loaded) {
+            ShardId shard, long position, ShardId ancestor, CompletableFuture<Result<S>> loaded, LongConsumer splitAt) {
         return load(ancestor)
                 .handle((result, failure) -> {
+                    if (failure == null && result.state().isSplit()) {
+                        splitAt.accept(result.state().position());
+                    }
                     if (failure != null || result.state().position() <= position) {
                         return loaded;
                     }

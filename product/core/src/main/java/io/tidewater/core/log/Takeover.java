@@ -166,10 +166,21 @@ public final class Takeover<S extends LogState> {
                     return replay.ancestorsOf(shard).stream()
                             .filter(ancestor -> highWater.seen(ancestor.name()) > position)
                             .findFirst()
-                            .map(ancestor -> replay.checkDescent(shard, position, ancestor, loaded))
+                            .map(ancestor -> checkDescent(position, ancestor, loaded))
                             .orElse(loaded);
                 })
                 .thenCompose(checked -> checked);
+    }
+
+    /** If instead the ancestor has split short of its mark, it had lost something, and the shard takes that mark over. */
+    private CompletableFuture<Replay.Result<S>> checkDescent(
+            long position, ShardId ancestor, CompletableFuture<Replay.Result<S>> loaded) {
+        long mark = highWater.seen(ancestor.name());
+        return replay.checkDescent(shard, position, ancestor, loaded, end -> {
+            if (end < mark) {
+                highWater.saw(shard.name(), mark);
+            }
+        });
     }
 
     private CompletableFuture<Outcome<S>> goOnFrom(Replay.Result<S> replayed) {

@@ -119,8 +119,8 @@ public final class ShardReader {
 
         /** A log that has lost its end still replays. */
         private Manifest requireWhole(Manifest manifest) {
-            if (!manifest.isSplit() && manifest.position() < marks.reached(shard)) {
-                throw new TidewaterException(ErrorCode.CORRUPT, shortfall(manifest, marks.reached(shard)));
+            if (!manifest.isSplit() && manifest.position() < marks.owedBy(shard)) {
+                throw new TidewaterException(ErrorCode.CORRUPT, shortfall(manifest, marks.owedBy(shard)));
             }
             if (!manifest.isSplit()) {
                 noteEnd(manifest);

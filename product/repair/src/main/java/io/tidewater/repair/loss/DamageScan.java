@@ -103,10 +103,10 @@ final class DamageScan {
         boolean hasChildren = shard.children().stream()
                 .anyMatch(child -> highWater.reached(child) > 0
                         || !await(store.list(Keys.SHARDS + child.name(), "", 1)).isEmpty());
-        DamagedLog left = read(shard, start, hasChildren ? 0 : highWater.reached(shard));
+        DamagedLog left = read(shard, start, hasChildren ? 0 : highWater.owedBy(shard));
         if (hasChildren && hasOutlivedChildren(left.manifest())) {
             hasChildren = false;
-            left = read(shard, start, highWater.reached(shard));
+            left = read(shard, start, highWater.owedBy(shard));
         }
         Manifest manifest = left.manifest();
         all.add(left);

@@ -92,7 +92,7 @@ public final class StoredCluster {
     /** A short log replays to an old version, which would pass for the current one. */
     private Manifest wholeManifestAt(long position, HighWaterMarks highWater) {
         Manifest manifest = manifestAt(position);
-        long reached = highWater.reached(manifest.shard());
+        long reached = highWater.owedBy(manifest.shard());
         if (manifest.position() < reached) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,

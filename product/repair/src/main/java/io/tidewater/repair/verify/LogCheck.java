@@ -160,7 +160,7 @@ final class LogCheck {
     /** A log that has lost its newest objects still replays, so other objects must bear witness to its length. */
     private void checkEnd(Manifest manifest) {
         ShardId shard = manifest.shard();
-        long reported = Math.max(witness.reached(shard), reportedPositions.getOrDefault(shard.name(), 0L));
+        long reported = Math.max(witness.owedBy(shard), reportedPositions.getOrDefault(shard.name(), 0L));
         if (reported > manifest.position()) {
             faults.add(
                     "the log of shard %s ends at position %d, but a heartbeat shows that it reached %d",
