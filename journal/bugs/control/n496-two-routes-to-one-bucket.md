@@ -11,4 +11,7 @@ Writing through one route and reading through the other was rejected, since a no
 
 **Cost.** The refusal of a real mix takes 15 seconds. A route that no node has used is still refused while no node runs, since it then looks exactly like a current copy.
 
-**Test.** `test_witnesses.py`.
+No safe cure was found for that. Reading cannot tell the two apart, and a write would have to be read back by the known route, of which only a hash is kept and which may be out of reach.
+Admitting only the commands that read was rejected too: a backup from a stale copy would replace a good one.
+
+**Tests.** `test_witnesses.py`. The stopped cluster is an expected failure in `test_known_copies.py`.

@@ -107,8 +107,7 @@ public final class NodeServer implements AutoCloseable {
                     .openOrCreate(settings.protocol().shards());
             var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
             if (settings.get(Options.BUCKET_MOVED)) {
-                endpoints.record();
-                endpoints.retireOthers();
+                endpoints.recordMove();
             } else {
                 endpoints.requireUnmixed();
                 endpoints.record();

@@ -109,7 +109,7 @@ final class Heartbeats {
             return delete(address);
         }
         if (run != null) {
-            underWay.add(noteEndOf(run));
+            underWay.add(noteEndOf(run, ""));
         }
         CompletableFuture<Void> ended = Futures.allOf(underWay.toArray(CompletableFuture[]::new));
         return loop.cancelAfter(timing.failureTimeout(), ended)
@@ -163,18 +163,24 @@ final class Heartbeats {
                 .thenComposeAsync(
                         last -> {
                             if (last.isPresent() && beatsTaken.length() > 1) {
-                                var _ = noteEndOf(last.get().status().run());
+                                var _ = noteEndOf(
+                                        last.get().status().run(),
+                                        last.get().status().beat() + "-");
                             }
                             return last.map(keep).orElseGet(Futures::done);
                         },
                         loop);
     }
 
-    /** Even a write that succeeded may land again, and a run's heartbeats that do so must not pass for signs of life. */
-    private CompletableFuture<?> noteEndOf(String endedRun) {
+    /**
+     * Even a write that succeeded may land again, and a run's heartbeats that do so must not pass for signs of life.
+     *
+     * @param presumedAt empty if the run is sure to have ended, and otherwise its last stored beat and a dash
+     */
+    private CompletableFuture<?> noteEndOf(String endedRun, String presumedAt) {
         return Futures.all(IntStream.range(0, beatsTaken.length())
                 .mapToObj(Keys::endedRunsIn)
-                .map(folder -> store.overwrite(folder + loop.wallMillis() + "-" + endedRun, new byte[0])
+                .map(folder -> store.overwrite(folder + loop.wallMillis() + "-" + presumedAt + endedRun, new byte[0])
                         .thenCombine(
                                 store.list(folder),
                                 (_, keys) -> keys.subList(0, Math.max(0, keys.size() - ENDED_RUNS_KEPT)))

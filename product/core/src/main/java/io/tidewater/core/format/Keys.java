@@ -67,7 +67,7 @@ public final class Keys {
         return bucket == 0 ? NODES : MIRRORS + bucket + "/" + NODES;
     }
 
-    /** Each key in it is a time, a dash and a run of a node that has ended. */
+    /** Each key in it is a time, its last beat if another process only presumes so, and a run of a node that has ended. */
     public static String endedRunsIn(int bucket) {
         return MIRRORS + bucket + "/left/";
     }

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ final class CopiedBucket {
     /** A node that has stored nothing for this many of its paces is not running, and shows nothing. */
     private static final int PACES_WATCHED = 2;
 
+    /** A run that gets this far past its presumed end is alive: the process that presumed so was a second one at its address. */
+    private static final int MOST_LATE_BEATS = 50;
+
     /** A bucket, and its place among those that the cluster began with. */
     record Numbered(int number, BlockingBucket bucket) {
         List<String> addresses() {
@@ -37,8 +42,13 @@ final class CopiedBucket {
         }
 
         boolean showsTheEndOf(Pulse pulse) {
+            var note = Pattern.compile(Pattern.quote(Keys.endedRunsIn(number)) + "\\d+-(?:(\\d{1,18})-)?"
+                    + Pattern.quote(pulse.status().run()));
             return bucket.firstKeys(Keys.endedRunsIn(number)).stream()
-                    .anyMatch(key -> key.endsWith("-" + pulse.status().run()));
+                    .map(note::matcher)
+                    .filter(Matcher::matches)
+                    .map(found -> found.group(1))
+                    .anyMatch(beat -> beat == null || pulse.status().beat() <= Long.parseLong(beat) + MOST_LATE_BEATS);
         }
 
         Optional<Pulse> pulseOf(String address) {

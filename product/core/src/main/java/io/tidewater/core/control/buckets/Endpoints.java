@@ -25,9 +25,13 @@ import java.util.stream.IntStream;
  * to the same bucket looks like that too, but shows the heartbeats of running nodes. Methods block.
  */
 public final class Endpoints {
-    private static final int BUCKETS_WITH_RECORDS = 2;
     private static final int DIGITS = 8;
+
+    /** How long a record's write waits for a bucket that may be down. */
     private static final Duration GRACE = Duration.ofMillis(500);
+
+    /** The same for a reading, since the slow bucket may be the only one that knows of a move. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Long enough for a node that was started at the same time to beat twice. */
     private static final Duration WATCH = Duration.ofSeconds(15);
@@ -56,7 +60,7 @@ public final class Endpoints {
         }
         // Each by itself, since a bucket that has been moved from keeps the records that it had.
         var watched = new HashSet<Integer>();
-        ask(number -> buckets.get(number).firstKeys(folderIn(number)))
+        ask(number -> buckets.get(number).firstKeys(folderIn(number)), PATIENCE)
                 .forEach(records -> requireUnmixedIn(records, watched));
     }
 
@@ -98,30 +102,29 @@ public final class Endpoints {
     /** From now on these endpoints belong together. */
     public void record() {
         if (buckets.size() > 1) {
-            var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]));
+            var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]), GRACE);
         }
     }
 
-    /** After a move, so that the former endpoints count as a mix. */
-    public void retireOthers() {
-        if (buckets.size() > 1) {
-            var _ = ask(number -> {
-                BlockingBucket bucket = buckets.get(number);
-                bucket.firstKeys(folderIn(number)).stream()
-                        .filter(key -> !key.equals(folderIn(number) + name()))
-                        .forEach(bucket::delete);
-                return true;
-            });
+    /** From now on the former endpoints count as a mix. It needs every bucket, since one that missed this would vouch for them. */
+    public void recordMove() {
+        for (int number = 0; buckets.size() > 1 && number < buckets.size(); number++) {
+            BlockingBucket bucket = buckets.get(number);
+            String own = folderIn(number) + name();
+            bucket.putIfAbsent(own, new byte[0]);
+            bucket.firstKeys(folderIn(number)).stream()
+                    .filter(key -> !key.equals(own))
+                    .forEach(bucket::delete);
         }
     }
 
-    private <T> List<T> ask(IntFunction<T> request) {
-        List<CompletableFuture<T>> requests = IntStream.range(0, BUCKETS_WITH_RECORDS)
+    private <T> List<T> ask(IntFunction<T> request, Duration grace) {
+        List<CompletableFuture<T>> requests = IntStream.range(0, buckets.size())
                 .mapToObj(number -> Futures.supplyAsync(() -> request.apply(number), Thread::startVirtualThread))
                 .toList();
         Futures.await(Copies.settle(
                 requests,
-                () -> new CompletableFuture<>().completeOnTimeout(true, GRACE.toMillis(), TimeUnit.MILLISECONDS)));
+                () -> new CompletableFuture<>().completeOnTimeout(true, grace.toMillis(), TimeUnit.MILLISECONDS)));
         return Copies.answers(requests);
     }
 

@@ -10,12 +10,15 @@ import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,36 @@ class CopiedBucketTest {
 
         assertThat(open(List.of(running(0), running(1), running(2))).buckets().clusterId())
                 .isPresent();
+    }
+
+    @Test
+    void aMixIsRefusedThoughASecondProcessAtTheNodesAddressOnceTookItForEnded() {
+        live.getFirst().put(Keys.endedRunsIn(0) + "1000-" + beat + "-run", new byte[0]);
+        IntStream.range(0, 100).forEach(_ -> beat());
+
+        assertThatThrownBy(() -> open(List.of(running(0), backups.get(1), running(2))))
+                .hasMessageContaining("is a copy, and not the bucket in use");
+    }
+
+    @Test
+    void aMoveIsNotRecordedWithoutEveryBucket() {
+        var moved = new Endpoints(
+                List.of(before(live.get(0), () -> false), backups.get(1), live.get(2)), at("a", "b", "a"));
+
+        assertThatThrownBy(moved::recordMove).hasMessageContaining("cannot use the store s3://lake-0");
+    }
+
+    @Test
+    void theLastBucketAloneShowsThatTheOthersHaveMoved() {
+        var former = new Endpoints(live, at("a", "a", "a"));
+        former.record();
+        new Endpoints(List.of(backups.get(0), backups.get(1), live.get(2)), at("b", "b", "a")).recordMove();
+
+        assertThatThrownBy(former::requireUnmixed).hasMessageContaining("is a copy, or has moved");
+    }
+
+    private static IntFunction<Optional<URI>> at(String... hosts) {
+        return number -> Optional.of(URI.create("http://" + hosts[number] + ".invalid"));
     }
 
     @Test
