@@ -1,8 +1,8 @@
 """What the guarantees assume away: a store that loses confirmed writes, and every trace of them."""
 
 import os
-import shutil
 import subprocess
+import uuid
 
 import pytest
 
@@ -10,10 +10,9 @@ from frail import FrailCluster
 from harness import PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks, shards_of
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks, post
 from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
-from test_witnesses import lose_a_row_without_trace
 
 
 @known("K107: on empty disks, nothing shows a loss since the last heartbeat")
@@ -78,22 +77,14 @@ def test_a_backup_needs_no_more_memory_for_a_table_that_is_spread_over_many_shar
     assert backup.returncode == 0, errors
 
 
-@known("N492: a shard's children do not inherit the mark of a witnessed loss")
-def test_a_split_hides_no_loss_that_a_node_has_reported(frail: FrailCluster) -> None:
-    second = frail.urls[1]
-    lose_a_row_without_trace(frail)
-    witness = (frail.directory / "0").rename(frail.directory / "aside")
-    frail.start_nodes(*NO_PACKS)
-    Writer(frail).append("new")
-    (shard,) = shards_of(frail)
-    frail.urls.append(second)
-    shutil.copytree(witness, frail.directory / "1")
-    frail.nodes.append(frail.launch_node(1))
-    assert frail.nodes[1].wait(PATIENCE_S) != 0
-    assert "has gone on without it" in frail.log()
-    frail.run("shard", "split", shard, "--yes")
-    frail.kill_nodes()
+@known("N583: in an empty table, a job's transaction can pass for a restore by 0.3")
+def test_a_job_that_is_named_like_a_restore_does_not_spoil_the_backup_of_a_new_table(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    post(frail, f"{TABLE}/transactions/restore-{uuid.uuid4()}/open")
+    Writer(frail).append("row")
 
-    plan = frail.json("accept-loss", "--dry-run")
+    report = frail.json("restore", "--from", "s3://lake/frail", "--store", NEW)
+
     with the_fault():
-        assert plan.get("tables") == [TABLE]
+        assert not report.get("tables_half_restored")

@@ -223,3 +223,17 @@ def test_a_table_comes_back_with_its_whole_definition_and_only_under_a_free_name
 
     frail.run("table", "create", "shop.empty", "--like", TABLE)
     assert "already exists" in refusal(frail, *restore(MONDAY, "shop.empty"))
+
+
+def test_no_user_makes_or_removes_the_sign_of_a_restore(frail: FrailCluster) -> None:
+    back_up_monday(frail)
+    frail.run(*restore(MONDAY, "shop.copy"))
+
+    with connect(frail) as client:
+        (run,) = [each.name for each in client.list_transactions("shop.copy") if each.name.startswith("restore-")]
+        with pytest.raises(tidewater.TidewaterError, match="must stay"):
+            client.delete_transaction("shop.copy", run)
+        with pytest.raises(tidewater.TidewaterError, match="another name"):
+            client.transaction(TABLE, run)
+        with client.transaction(TABLE, "restore-monday") as out:
+            out.commit("done")

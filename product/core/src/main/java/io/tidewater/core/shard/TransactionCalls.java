@@ -57,6 +57,9 @@ final class TransactionCalls {
         var ref = new TabletRef(call.table(), null, 0);
         Tablet home = context.manifest().find(ref);
         SavedTransaction known = home == null ? null : home.transactions().named(call.name());
+        if (home != null && known != null && known.token() == 0 && known.commits() == 0) {
+            RestoringTransaction.requireNoImpostor(home, call.name());
+        }
         if (known != null && known.token() != call.replaces() && known.token() != call.token()) {
             return Futures.completed(new Reply.Transaction(known.state(), null));
         }
@@ -80,8 +83,7 @@ final class TransactionCalls {
     CompletableFuture<Reply> delete(Call.DeleteTransaction call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         Optional.ofNullable(context.manifest().find(ref))
-                .ifPresent(home ->
-                        RestoringTransaction.requireSpare(home.transactions().named(call.name())));
+                .ifPresent(home -> RestoringTransaction.requireSpare(home, call.name()));
         return context.log()
                 .submit(new LogRecord.Forget(ref, call.name(), call.token()), Pace.NOW)
                 .thenApply(Replies::of);

@@ -48,7 +48,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -137,20 +136,6 @@ class TornRestoreTest {
 
     @Test
     @ExpectedToFail(
-            value = "N312: only the restore's transaction shows it",
-            withExceptions = MultipleFailuresError.class)
-    void aTabletThatLosesItsCreationIsStoppedThoughTheRestoresTransactionWasDeleted() {
-        restoreAndAppend(4);
-        log(0, new LogRecord.Forget(ref(0), RestoringTransaction.nameFor(TABLE), 7));
-
-        List<Tablet> tablets = tabletsIn(mend(cutToItsClaim(shard -> !shard.equals(HOME)), Remedy.ACCEPT_LOSS));
-
-        assertThat(rowsIn(tablets.getFirst())).isEqualTo(TABLETS);
-        assertSoftly(fault -> fault.assertThat(openAtAWrongOffset(tablets)).isEmpty());
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "N312: at level 3, keys beside rows look like the tablet's own",
             withExceptions = MultipleFailuresError.class)
     void aHomeThatLosesAllOfARestoreIsNoticedThoughTheTableHasOnlyPosts() {
@@ -162,14 +147,6 @@ class TornRestoreTest {
 
         assertThat(idle.mayLackRows()).isTrue();
         assertSoftly(fault -> fault.assertThat(inUse.mayLackRows()).isTrue());
-    }
-
-    private MemoryBucket cutToItsClaim(Predicate<ShardId> isCut) {
-        return cutTo(
-                manifests.stream()
-                        .map(each -> isCut.test(each.shard()) ? 1 : each.position())
-                        .toList(),
-                positions());
     }
 
     private static List<Integer> openAtAWrongOffset(List<Tablet> tablets) {

@@ -35,14 +35,44 @@ public final class RestoringTransaction {
         return NAME.matcher(name).matches();
     }
 
-    /** Refuses to delete the one record of rows that the table's offsets count, and that had been removed before the restore. */
-    public static void requireSpare(SavedTransaction transaction) {
-        if (!transaction.stopped() && rowsCountedAgain(transaction.state()) > transaction.rows()) {
+    /**
+     * Refuses to delete the one record of rows that the table's offsets count, and that had been removed before the restore. Or the
+     * one sign that a tablet which loses its whole log had been given offsets.
+     */
+    public static void requireSpare(Tablet home, String name) {
+        SavedTransaction transaction = home.transactions().named(name);
+        if (transaction.stopped()) {
+            return;
+        }
+        if (rowsCountedAgain(transaction.state()) > transaction.rows()) {
+            throw mustStay(name, "`tidewater verify` would miss rows that were removed before the table was restored");
+        }
+        if (home.definition().tablets() > 1
+                && transaction.commits() > 0
+                && isNamed(name)
+                && home.transactions().entries().stream()
+                                .filter(each -> isNamed(each.name()))
+                                .count()
+                        == 1) {
+            throw mustStay(name, "`tidewater accept-loss` would miss a loss of the offsets that the restore brought");
+        }
+    }
+
+    private static TidewaterException mustStay(String name, String harm) {
+        return new TidewaterException(
+                ErrorCode.BAD_REQUEST, "transaction \"" + name + "\" must stay: without it, " + harm);
+    }
+
+    /** A job of such a name would make its table look half restored. A restore that cannot mark its table opens one before any row comes. */
+    public static void requireNoImpostor(Tablet home, String name) {
+        boolean hasHadRows = home.home().base().snapshotId() != null
+                || home.generations().sealedThrough() > 0
+                || !home.generations().unmerged().isEmpty();
+        if (isNamed(name) && hasHadRows && home.definition().rules().restoring() == null) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
-                    "transaction \"" + transaction.name()
-                            + "\" must stay: without it, `tidewater verify` would miss rows"
-                            + " that were removed before the table was restored");
+                    "\"" + PREFIX + "\" and a UUID is the name of a table's restore, and "
+                            + home.ref().table() + " has had rows already. Give the transaction another name");
         }
     }
 
