@@ -7,10 +7,10 @@ import time
 import pytest
 
 from frail import FrailCluster, StoreRequest, behave
-from harness import CLEAN_ENV, PATIENCE_S
+from harness import CLEAN_ENV, PATIENCE_S, wait_until
 from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, create, notes
-from test_backup import NEW, VAULT, connect, keys, on_key, refusal, serve
+from test_backup import NEW, VAULT, connect, keys, objects, on_key, refusal, serve
 from test_stopped_table_restores import MONDAY, back_up_monday, paused_at, reads_rows, restore
 from test_stopped_table_restores import TABLE as ORDERS
 
@@ -120,3 +120,86 @@ def test_a_backup_does_not_give_up_dropped_tables_whose_index_is_lost(frail: Fra
     assert "lists dropped tables" in refusal(frail, "backup", "--to", VAULT)
     assert keys(frail, f"{VAULT.removeprefix('s3://lake/')}/files/")
     frail.run("backup", "--to", VAULT, "--keep-dropped", "0s")
+
+
+@pytest.mark.parametrize("kind", [".parquet", ".pack", ".avro", ".metadata.json"])
+def test_a_backup_checks_its_copies_of_a_dropped_table(frail: FrailCluster, kind: str) -> None:
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+    create(frail)
+    writer = Writer(frail)
+    writer.append("merged")
+    frail.run("checkpoint", TABLE)
+    writer.append("logged")
+    frail.run("backup", "--to", VAULT)
+    frail.run("table", "drop", TABLE, "--yes")
+    key, whole = next(copy for copy in objects(frail, "vault/files/").items() if copy[0].endswith(kind))
+
+    on_key(frail, "PUT", key, whole[:20] + bytes([whole[20] ^ 1]) + whole[21:])
+    assert f"{key} belongs to the dropped table {TABLE}" in refusal(frail, "backup", "--to", VAULT)
+    on_key(frail, "DELETE", key)
+    assert key in refusal(frail, "backup", "--to", VAULT, "--trust-copies")
+
+    on_key(frail, "PUT", key, whole)
+    frail.run("backup", "--to", VAULT)
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["logged", "merged"]
+
+
+def test_a_dropped_table_keeps_no_other_tables_rows_in_the_backup(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def holds(note: bytes) -> bool:
+        return any(note in copy for copy in objects(frail, "vault/files/").values())
+
+    del frail.urls[1]
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    frail.start_nodes(*NO_PACKS, "--shards=1", "--shards-per-node=0")
+    for table, note in ((ORDERS, "ZQ-erased"), (TABLE, "dropped"), ("web.views", "ZQ-erased")):
+        create(frail, table=table)
+        Writer(frail, table=table).append(note)
+    frail.run("backup", "--to", VAULT)
+    assert holds(b"ZQ-erased")
+    for table in (ORDERS, "web.views"):
+        frail.run("delete", table, "--where", "note = 'ZQ-erased'", "--yes")
+    frail.run("table", "drop", TABLE, "--yes")
+
+    frail.run("backup", "--to", VAULT)
+
+    assert not holds(b"ZQ-erased")
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["dropped"]
+
+
+def test_a_restored_table_forgets_a_replacements_filter_though_it_is_idle(frail: FrailCluster) -> None:
+    def properties() -> bytes:
+        version = frail.json("checkpoint", TABLE)["metadata_location"]
+        return on_key(frail, "GET", version.removeprefix("s3://lake/"))
+
+    del frail.urls[1]
+    frail.start_nodes("--history=10s")
+    create(frail)
+    for note in ("kept", "ZQ-erased"):
+        Writer(frail).append(note)
+    with connect(frail) as client, client.transaction(TABLE, "erase") as out:
+        out.commit("done", replace="note = 'ZQ-erased'")
+    frail.kill_nodes()
+    frail.run("restore", "--from", "s3://lake/frail", "--store", NEW)
+
+    serve(frail, NEW, "--history=10s", "--sweep-interval=100ms")
+
+    wait_until(lambda: b"ZQ-erased" not in properties(), "the filter to go")
+    assert notes(frail) == ["kept"]
+
+
+def test_a_backup_whose_last_run_is_lost_does_not_start_its_numbers_again(frail: FrailCluster) -> None:
+    back_up_a_drop(frail)
+    ((key, entry),) = objects(frail, "vault/runs/").items()
+
+    on_key(frail, "DELETE", key)
+
+    assert "has lost the entry" in refusal(frail, "backup", "--to", VAULT)
+    on_key(frail, "PUT", key, entry)
+    frail.run("backup", "--to", VAULT)
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["row"]

@@ -8,6 +8,6 @@
 
 **Cost.** No backup finishes until the object is back, or `--keep-dropped 0s` gives up all dropped tables.
 
-**Left.** A run does not read the data files of dropped tables, so only a restore finds damage to them.
+Their data files went [unchecked](dropped-tables-copies-went-unchecked.md) for a while longer.
 
 **Test.** `test_backup_contents.py`.

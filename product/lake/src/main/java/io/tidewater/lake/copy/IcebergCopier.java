@@ -15,6 +15,7 @@ import io.tidewater.core.port.BaseCopier;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.CommitChecks;
 import io.tidewater.lake.commit.VersionNames;
+import io.tidewater.lake.history.Purges;
 import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.AvroFiles;
 import io.tidewater.lake.iceberg.Manifest;
@@ -245,8 +246,11 @@ public final class IcebergCopier implements BaseCopier {
                                             SegmentRef.listedIn(metadata, List.of()))
                                     .at(timeline.position(table))));
             boolean wantsMaintenance = base.wantsMaintenance() || hasLaterColumns;
+            // No older snapshot is left, but replacements' filters still wait for their purge.
+            Long purgeAt = Purges.in(metadata.properties()).nextAtMillis();
             return Futures.allOf(store(list), store(version))
-                    .thenApply(_ -> new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance, timeline));
+                    .thenApply(_ ->
+                            new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance, timeline, purgeAt));
         }
 
         private Summary summaryOf(List<File> files) {

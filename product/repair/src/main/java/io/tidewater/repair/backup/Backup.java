@@ -131,6 +131,7 @@ public final class Backup implements Source.Sink {
 
     private static CompletableFuture<Runs.Run> begin(Runs runs, RunEntry entry, ObjectStore backup) {
         return runs.last()
+                .thenCompose(last -> last.isPresent() ? Futures.completed(last) : lastIfIndexed(runs, backup))
                 .thenCompose(last -> {
                     if (last.isPresent() && !last.get().entry().source().isOfSameCluster(entry.source())) {
                         throw refusal(backup.locationOf("") + " holds the backup of another cluster, at "
@@ -139,6 +140,22 @@ public final class Backup implements Source.Sink {
                     return runs.begin(last, entry);
                 })
                 .thenCompose(begun -> begun.map(Futures::completed).orElseGet(() -> begin(runs, entry, backup)));
+    }
+
+    /** An index without a run shows that the runs are lost. Their numbers would be used again, and what they had read forgotten. */
+    private static CompletableFuture<Optional<Runs.Run>> lastIfIndexed(Runs runs, ObjectStore backup) {
+        return backup.list(IndexPart.FOLDER)
+                .thenCompose(keys -> keys.stream().allMatch(key -> key.endsWith("/"))
+                        ? Futures.completed(Optional.empty())
+                        : runs.last().thenApply(last -> {
+                            if (last.isEmpty()) {
+                                throw new TidewaterException(
+                                        ErrorCode.CORRUPT,
+                                        backup.locationOf(RUNS) + " has lost the entry of the last backup."
+                                                + " Put that object back, or back up to an empty prefix");
+                            }
+                            return last;
+                        }));
     }
 
     private static void watchForRival(Runs runs, Runs.Run run, CompletableFuture<?> done, Workshop shop) {
@@ -265,15 +282,15 @@ public final class Backup implements Source.Sink {
         return backup.find(IndexPart.keyOf(last.number(), last.result().parts()))
                 .thenAccept(further -> {
                     if (further.isPresent()) {
-                        throw lossOfDropped(IndexPart.keyOfNotes(last.number()));
+                        throw lossOfDropped(IndexPart.keyOfNotes(last.number()), "lists dropped tables");
                     }
                 });
     }
 
-    private TidewaterException lossOfDropped(String key) {
+    private TidewaterException lossOfDropped(String key, String role) {
         return new TidewaterException(
                 ErrorCode.CORRUPT,
-                backup.locationOf(key) + " lists dropped tables, and is missing or damaged, so the last backup stays as"
+                backup.locationOf(key) + " " + role + ", and is missing or damaged, so the last backup stays as"
                         + " it was. Put that object back, or give up the dropped tables with --keep-dropped 0s");
     }
 
@@ -289,7 +306,7 @@ public final class Backup implements Source.Sink {
         }
         CompletableFuture<IndexPart> read = Index.read(backup, last, number, shop)
                 .exceptionally(failure -> {
-                    throw lossOfDropped(Unreadable.from(failure).key());
+                    throw lossOfDropped(Unreadable.from(failure).key(), "lists dropped tables");
                 });
         return read.thenCompose(all -> {
             IndexPart part = Index.only(
@@ -302,8 +319,29 @@ public final class Backup implements Source.Sink {
             part.tables().forEach(table -> kept.add(table.definition().id()));
             var dropped =
                     new RunResult.DroppedPart(parts.getAndIncrement(), dates.asOfMillis(), dates.missedAtMillis());
-            return store(dropped.part(), part).thenApply(_ -> Optional.of(dropped));
+            return DroppedPacks.withoutOthersRows(part, backup, stock, shop)
+                    .exceptionally(failure -> {
+                        throw lossOfDropped(Unreadable.from(failure).key(), "holds rows of dropped tables");
+                    })
+                    .thenCompose(this::check)
+                    .thenCompose(sound -> store(dropped.part(), sound))
+                    .thenApply(_ -> Optional.of(dropped));
         });
+    }
+
+    /** Copies dropped tables as it would live ones, but from the backup itself, so it fails where it would replace a copy. */
+    private CompletableFuture<IndexPart> check(IndexPart dropped) {
+        var batch = new BackupSource.Part(backup, dropped);
+        Map<String, CompletableFuture<Copy>> packs = copyPacks(batch);
+        return shop.tables()
+                .each(
+                        batch.tables(),
+                        table -> copyTable(table, batch, packs).exceptionally(failure -> {
+                            throw lossOfDropped(
+                                    batch.copyOf(Unreadable.from(failure).key()).key(),
+                                    "belongs to the dropped table " + table.name());
+                        }))
+                .thenApply(tables -> partOf(tables, packs));
     }
 
     /** A dropped table that is on its way back would go from the backup before its rows are in the cluster. */
@@ -345,13 +383,12 @@ public final class Backup implements Source.Sink {
     /** Packs are asked for first, since a merged one is kept for only a minute. */
     @Override
     public CompletableFuture<Void> copy(Source.Batch batch) {
-        var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
         for (TableImage table : batch.tables()) {
             if (!table.flaws().isEmpty()) {
                 throw damage("in " + table.name() + ", " + table.flaws().getFirst());
             }
-            table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
         }
+        Map<String, CompletableFuture<Copy>> packs = copyPacks(batch);
         return shop.tables()
                 .each(batch.tables(), table -> copyUnlessReplaced(table, batch, packs))
                 .thenCompose(copied -> Futures.all(copied.stream()
@@ -364,7 +401,31 @@ public final class Backup implements Source.Sink {
                         .exceptionally(_ -> null));
     }
 
+    private Map<String, CompletableFuture<Copy>> copyPacks(Source.Batch batch) {
+        var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
+        for (TableImage table : batch.tables()) {
+            table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
+        }
+        return packs;
+    }
+
     private CompletableFuture<Optional<IndexPart.IndexedTable>> copyUnlessReplaced(
+            TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
+        return copyTable(table, batch, packs)
+                .thenApply(entry -> {
+                    shop.countTable();
+                    return Optional.of(entry);
+                })
+                .exceptionally(failure -> {
+                    Unreadable object = Unreadable.from(failure);
+                    if (batch.isLost(table.name(), object.key())) {
+                        throw damage("in " + table.name() + ", " + object.getMessage());
+                    }
+                    return Optional.empty();
+                });
+    }
+
+    private CompletableFuture<IndexPart.IndexedTable> copyTable(
             TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
         CompletableFuture<Stock.Base> base = copier.copyBase(table, batch);
         CompletableFuture<List<Copy>> merged =
@@ -374,20 +435,11 @@ public final class Backup implements Source.Sink {
                 .toList());
         CompletableFuture<List<List<Copy>>> staged =
                 LakeStore.inTurns(table.staged(), each -> copier.copyStaged(each, batch));
-        return Futures.allOf(base, merged, packed, staged)
-                .thenApply(_ -> {
-                    shop.countTable();
-                    var files = new ArrayList<>(merged.join());
-                    staged.join().forEach(files::addAll);
-                    return Optional.of(Index.entryOf(table, base.join(), files));
-                })
-                .exceptionally(failure -> {
-                    Unreadable object = Unreadable.from(failure);
-                    if (batch.isLost(table.name(), object.key())) {
-                        throw damage("in " + table.name() + ", " + object.getMessage());
-                    }
-                    return Optional.empty();
-                });
+        return Futures.allOf(base, merged, packed, staged).thenApply(_ -> {
+            var files = new ArrayList<>(merged.join());
+            staged.join().forEach(files::addAll);
+            return Index.entryOf(table, base.join(), files);
+        });
     }
 
     private CompletableFuture<Void> index(
@@ -404,15 +456,16 @@ public final class Backup implements Source.Sink {
                             table.baseRows() + image.rowsOutsideBase(),
                             part));
         }
-        return store(
-                part,
-                new IndexPart(
-                        some,
-                        Index.packsOf(some).stream()
-                                .map(key ->
-                                        Objects.requireNonNull(packs.get(key)).join())
-                                .toList(),
-                        List.of()));
+        return store(part, partOf(some, packs));
+    }
+
+    private static IndexPart partOf(List<IndexPart.IndexedTable> tables, Map<String, CompletableFuture<Copy>> packs) {
+        return new IndexPart(
+                tables,
+                Index.packsOf(tables).stream()
+                        .map(key -> Objects.requireNonNull(packs.get(key)).join())
+                        .toList(),
+                List.of());
     }
 
     private CompletableFuture<Void> store(int number, IndexPart part) {

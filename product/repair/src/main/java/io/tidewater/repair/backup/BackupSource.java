@@ -92,11 +92,13 @@ public final class BackupSource implements Source {
                         dates -> Index.read(backup, run, dates.part(), shop)
                                 .thenApply(part -> new Dropped(
                                         provenance().asOf(dates.asOfMillis()),
-                                        new Part(Index.only(
-                                                part,
-                                                table -> table.definition()
-                                                        .name()
-                                                        .equals(name))))))
+                                        new Part(
+                                                backup,
+                                                Index.only(
+                                                        part,
+                                                        table -> table.definition()
+                                                                .name()
+                                                                .equals(name))))))
                 .thenApply(all -> all.stream()
                         .filter(each -> !each.table.tables().isEmpty())
                         .skip(nth - 1L)
@@ -124,7 +126,7 @@ public final class BackupSource implements Source {
                 .handle((part, failure) -> {
                     if (failure == null) {
                         sink.keep(part.namespaces());
-                        return sink.copy(new Part(part));
+                        return sink.copy(new Part(backup, part));
                     }
                     sink.lose(new Loss(
                             List.of(),
@@ -136,11 +138,14 @@ public final class BackupSource implements Source {
                 .thenCompose(copied -> copied);
     }
 
-    private final class Part implements Batch {
+    /** The tables of one part of an index, read from the copies that it names. */
+    static final class Part implements Batch {
+        private final ObjectStore backup;
         private final List<TableImage> tables;
         private final Map<String, Copy> copies = new HashMap<>();
 
-        Part(IndexPart part) {
+        Part(ObjectStore backup, IndexPart part) {
+            this.backup = backup;
             tables = part.tables().stream().map(Index::imageOf).toList();
             part.copies().forEach(copy -> copies.put(copy.original(), copy));
         }
@@ -176,7 +181,7 @@ public final class BackupSource implements Source {
             return true;
         }
 
-        private Copy copyOf(String key) {
+        Copy copyOf(String key) {
             return Objects.requireNonNull(copies.get(key), key);
         }
     }

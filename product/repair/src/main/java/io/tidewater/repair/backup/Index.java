@@ -39,6 +39,8 @@ final class Index {
             return backup.find(key).thenApply(found -> {
                 try {
                     return found.map(bytes -> new Runs.Run(number, Envelope.BACKUP.read(key, bytes, RunEntry.class)))
+                            .filter(noted ->
+                                    noted.entry().id().equals(last.get().entry().id()))
                             .or(() -> last);
                 } catch (TidewaterException damaged) {
                     return last;

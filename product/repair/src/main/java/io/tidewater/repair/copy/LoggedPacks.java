@@ -34,7 +34,11 @@ public record LoggedPacks(List<TableImage> tables, Map<String, byte[]> packs) {
 
     private static Map.Entry<String, PackBuilder.Built> build(List<PackBuilder.Source> sources, Workshop shop) {
         PackBuilder.Built pack = PackBuilder.build(sources, shop.lake().blocks());
-        return Map.entry(FOLDER + UUID.nameUUIDFromBytes(pack.bytes()) + ".pack", pack);
+        return Map.entry(keyOf(pack.bytes()), pack);
+    }
+
+    public static String keyOf(byte[] pack) {
+        return FOLDER + UUID.nameUUIDFromBytes(pack) + ".pack";
     }
 
     private static List<List<PackBuilder.Source>> plan(List<TableImage> tables) {

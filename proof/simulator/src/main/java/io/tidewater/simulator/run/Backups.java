@@ -61,6 +61,10 @@ public final class Backups {
     /** Little enough that tables of several tablets are read in several cohorts, and transfers queue. */
     private static final List<Long> MEMORIES = List.of(4_000L, 4L << 30);
 
+    /** How long one run after another keeps dropped tables. A run fails if it lacks any object of one that it keeps. */
+    private static final List<Duration> KEEPING =
+            List.of(Duration.ZERO, Duration.ofDays(7), Duration.ofDays(7), Duration.ofSeconds(10), Duration.ofDays(7));
+
     /** When a reading of the cluster began, and the tables that existed then. */
     private record Start(long step, List<TableDefinition> tables) {}
 
@@ -73,6 +77,7 @@ public final class Backups {
     private final Map<Long, Start> startsByTime = new HashMap<>();
     private final SimulatedStore.Weather weather;
     private long newestFinishedMillis;
+    private int runsBegun;
     private boolean stopped;
 
     private Backups(Cluster cluster) {
@@ -129,7 +134,7 @@ public final class Backups {
                 return;
             }
             if (dice.chance(0.7)) {
-                backUp(mortalHost("backup"));
+                backUp(mortalHost("backup"), KEEPING.get(++runsBegun % KEEPING.size()));
             } else if (newestFinishedMillis > 0 || dice.chance(0.3)) {
                 new Restoring(newestFinishedMillis == 0 || dice.chance(0.2)).keepTrying();
             }
@@ -178,6 +183,10 @@ public final class Backups {
     }
 
     public CompletableFuture<Runs.Run> backUp(Host host) {
+        return backUp(host, Duration.ZERO);
+    }
+
+    private CompletableFuture<Runs.Run> backUp(Host host, Duration keepDropped) {
         var store = new RetryingStore(cluster.store().seenFrom(host), host);
         Workshop shop = workshopOn(host, store);
         startsByTime.putIfAbsent(host.wallMillis(), now());
@@ -187,7 +196,7 @@ public final class Backups {
                                 clusterSource(store, shop),
                                 store,
                                 new RetryingStore(vault.seenFrom(host), host),
-                                new Backup.Policy(false, Duration.ZERO),
+                                new Backup.Policy(false, keepDropped),
                                 shop))
                 .thenApply(run -> {
                     newestFinishedMillis =
@@ -338,6 +347,7 @@ public final class Backups {
         if (newestFinishedMillis > 0) {
             ending.await("a restore", restore());
         }
+        ending.await("a backup", backUp(mortalHost("backup"), Duration.ofDays(7)));
         ending.await("a backup", backUp(mortalHost("backup")));
 
         var unread = new TreeSet<>(vault.objects().keySet());
