@@ -272,7 +272,8 @@ final class Request<T> {
         final long sentNanos;
         final Lane lane;
         final CompletableFuture<T> reply = responsiveness.gate.send(purpose, call);
-        /** How long it may stand still. For a whole object it doubles after each timeout, since the size is unknown until the object arrives. */
+        final int timeoutsBefore = timeouts;
+        /** How long it may stand still. It doubles after a timeout, or a store that is always a little slower would answer none. */
         final Duration timeout =
                 TIMEOUT.plusMillis(sizeBytes / SLOWEST_BYTES_PER_MILLI).multipliedBy(1L << Math.min(timeouts, 3));
 
@@ -339,7 +340,10 @@ final class Request<T> {
                 }
             }
             if (purpose == Purpose.GET) {
+                // Each copy counts, since a whole object's size is unknown until it arrives.
                 timeouts++;
+            } else if (purpose.queues()) {
+                timeouts = Math.max(timeouts, timeoutsBefore + 1);
             }
             long millis = (scheduler.nanoTime() - sentNanos) / 1_000_000;
             failed(this, new TimeoutException("no answer in " + millis + " ms"));

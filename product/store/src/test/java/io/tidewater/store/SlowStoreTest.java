@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.store.FakeNetwork.Fate;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfers over a link that is slow but sound. */
 class SlowStoreTest {
@@ -55,6 +58,22 @@ class SlowStoreTest {
         }
 
         assertThat(uploaded).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 18})
+    void smallRequestsThatAlwaysOutlastTheFirstTimeoutFinish(int seconds) {
+        network.usually(_ -> Fate.answered(seconds * 1000));
+
+        List<CompletableFuture<?>> requests = List.of(
+                store.upload("metadata", new byte[1]), store.list("pack", "", 1), store.delete(List.of("trash")));
+        for (int second = 0; second < 40; second++) {
+            time.advance(Duration.ofMillis(960));
+            network.next(Fate.answered(40));
+            time.await(store.overwrite("heartbeat", new byte[1]));
+        }
+
+        assertThat(requests).allSatisfy(request -> assertThat(request).isCompleted());
     }
 
     @Test
