@@ -11,6 +11,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -110,7 +111,9 @@ final class Literals {
         int side = literal.compareTo(new BigDecimal(nearest));
         if (side == 0
                 || literal.compareTo(new BigDecimal(shortest)) == 0
-                || literal.compareTo(new BigDecimal(asDouble)) == 0) {
+                || literal.compareTo(new BigDecimal(asDouble)) == 0
+                // Java prints at least two digits, where others print 5e-324.
+                || literal.compareTo(new BigDecimal(nearest, new MathContext(1))) == 0) {
             return nearest;
         }
         double towards = side * Double.POSITIVE_INFINITY;

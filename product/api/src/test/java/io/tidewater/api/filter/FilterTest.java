@@ -125,8 +125,15 @@ class FilterTest {
                 .isEqualTo(rows);
     }
 
+    /** Python prints the smallest values with one digit, and Java with two. */
     @ParameterizedTest
-    @ValueSource(strings = {"f = 16777217", "f != 1e-60", "f in (1, 0.99999999)", "d = 9007199254740993"})
+    @ValueSource(strings = {"d != 5e-324", "d != -5e-324", "d != 1e-323", "f != 1e-45", "d != 4.9e-324"})
+    void theShortestTextOfATinyValueMeansIt(String filter) {
+        assertThat(Filter.parse(filter, FLOATS.schema()).matchingRows(FLOATS)).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d = 3e-324", "f = 16777217", "f != 1e-60", "f in (1, 0.99999999)", "d = 9007199254740993"})
     void equalityWithSuchALiteralIsRefused(String filter) {
         assertThatThrownBy(() -> Filter.parse(filter, FLOATS.schema())).hasMessageContaining("the nearest is");
     }
