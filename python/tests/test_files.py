@@ -184,6 +184,32 @@ def test_a_handlers_timeout_is_not_taken_for_a_damaged_file(receipt: Receipt, mo
 
 
 @each_reader
+def test_a_few_indexes_are_not_read_as_plain_values(
+    tw: Client, monkeypatch: pytest.MonkeyPatch, read: Callable[[Receipt], pa.Table]
+) -> None:
+    """The last page's two indexes are just as long as its values would be."""
+    count = 2**16 + 2
+    values = pa.array([n % 64 for n in range(count)], pa.float32())
+    rows = pa.table({"v": values, "padding": [Random(n).randbytes(20) for n in range(count)]})
+    with tw.stream(name := tw.create_table(f"files.t{uuid4().hex}", rows).name, "job") as stream:
+        stream.append(rows)
+    fetch, swapped = _store.Store._read, []
+    plain, indexed = bytes.fromhex("1504 1500 1506 1506"), bytes.fromhex("1504 1510 1506 1506")
+
+    async def garbled(store: Any, url: URL, offset: int, into: memoryview) -> None:
+        await fetch(store, url, offset, into)
+        if indexed in bytes(into):
+            into[:] = bytes(into).replace(indexed, plain)
+            swapped.append(offset)
+
+    monkeypatch.setattr(_store.Store, "_read", garbled)
+
+    with suppress(duckdb.Error, TidewaterError):
+        assert read(tw.checkpoint(name))["v"].equals(rows["v"])
+    assert swapped
+
+
+@each_reader
 def test_plain_values_are_not_read_as_indexes(
     tw: Client, monkeypatch: pytest.MonkeyPatch, read: Callable[[Receipt], pa.Table]
 ) -> None:

@@ -15,6 +15,9 @@ The Python client does the same before it gives pages to pyarrow or DuckDB.
 A whole page of doubles was read as one entry of the dictionary. Adding counts would not have helped existing files, so both readers check what every release's writer has done.
 Pages of indexes come first, there is at least one, and each is a single run that fills it. Both test files have a case that failed first. Python decompresses one more page of a chunk that has several of indexes.
 
-**Left.** A last page of up to four indexes can be as long as its plain values would be, and both readings are then valid. `aFewIndexesAreNotReadAsPlainValues` is expected to fail. Stock readers check no header.
+**A last page of up to four indexes** can be as long as its plain values would be, and both readings are then valid. So a chunk that has a dictionary and several pages now says in its own metadata how many hold indexes,
+which pyarrow shows too. `aFewIndexesAreNotReadAsPlainValues` failed before, and `test_files.py` has its twin. It adds about 30 bytes to the footer for such a chunk.
+
+**Left.** Files of 0.3 and before lack that count, and nothing in their footers or pages tells the two readings apart. Only the whole file's checksum does, which `verify` checks. Stock readers check no header.
 
 **Cost.** Each header is parsed twice. That was not measured.

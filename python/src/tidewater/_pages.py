@@ -21,6 +21,8 @@ class Chunk:
     has_dictionary: bool
     # How many kinds of level each page begins with.
     levels: int
+    # How many pages hold indexes. A chunk of one page does not say, and nor does any of 0.3 and before.
+    indexed_pages: int | None
 
     def is_sound(self, pages: memoryview, *, checksums: bool) -> bool:
         """With a dictionary, one or more pages of indexes come before any plain ones."""
@@ -39,7 +41,11 @@ class Chunk:
                     if encoding == _RLE_DICTIONARY:
                         indexed.append((pages[at : at + length], size))
                 at += length
-            return at == len(pages) and slots == self.slots and (len(indexed) < 2 or self._is_one_run(*indexed[-1]))
+            if at != len(pages) or slots != self.slots:
+                return False
+            if self.indexed_pages is not None:
+                return len(indexed) == self.indexed_pages
+            return len(indexed) < 2 or self._is_one_run(*indexed[-1])
         except (IndexError, ValueError):
             return False
 
@@ -61,7 +67,9 @@ def chunks_of(footer: Any) -> list[Chunk]:
             start = column.dictionary_page_offset or column.data_page_offset
             stop = start + column.total_compressed_size
             levels = bool(leaf.max_repetition_level) + bool(leaf.max_definition_level)
-            chunks.append(Chunk(start, stop, column.num_values, column.has_dictionary_page, levels))
+            count = (column.metadata or {}).get(b"tidewater.indexed-pages")
+            indexed = None if count is None else int(count)
+            chunks.append(Chunk(start, stop, column.num_values, column.has_dictionary_page, levels, indexed))
     return chunks
 
 

@@ -33,7 +33,8 @@
  *
  * <h2>Data files</h2>
  *
- * <p>Each page has a CRC-32. The footer's CRC-32C is in the four bytes before it, little-endian. A dot in a column's
+ * <p>Each page has a CRC-32. A chunk that has a dictionary and several data pages says in its own metadata, under
+ * {@code tidewater.indexed-pages}, how many hold indexes, unless 0.3 or an earlier release wrote it. The footer's CRC-32C is in the four bytes before it, little-endian. A dot in a column's
  * name is stored as {@code _x2E}, outside lists and maps. A schema root named {@code table_blank_above_N} says that
  * the fields with ids above N were added, and are null in every row. In format 2 it is {@code table_blank_from_N}, and
  * N columns precede them.

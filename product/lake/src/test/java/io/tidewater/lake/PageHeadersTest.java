@@ -16,8 +16,6 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A large file is read by ranges, and then no checksum covers a page's header. */
 class PageHeadersTest {
@@ -42,10 +40,8 @@ class PageHeadersTest {
                 INDEXED);
     }
 
+    /** The last page's indexes are just as long as its values would be. */
     @Test
-    @ExpectedToFail(
-            value = "N206: a page of up to four indexes can be just as long as its values",
-            withExceptions = AssertionFailedError.class)
     void aFewIndexesAreNotReadAsPlainValues() {
         assertRefusedOrRight("float", PAGE_ROWS + 2, row -> (float) (row % 64), INDEXED, PLAIN);
     }

@@ -7,12 +7,20 @@ import java.nio.ByteBuffer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 
 /** A page's checksum leaves out its header. So in Tidewater's own files, headers are held against the footer, which has one. */
-final class PageHeaders {
+public final class PageHeaders {
+    private static final String INDEXED_PAGES = "tidewater.indexed-pages";
+
     private PageHeaders() {}
+
+    /** For a chunk's metadata. Parquet's own counts will not do: Spark prunes some types wrongly by them, and pyarrow hides them. */
+    public static KeyValue countOfIndexed(int pages) {
+        return new KeyValue(INDEXED_PAGES).setValue(Integer.toString(pages));
+    }
 
     /** It sees a chunk's every header first, since a scan may stop before the last. */
     static void check(ColumnMetaData chunk, InputStream pages) throws IOException {
@@ -37,6 +45,7 @@ final class PageHeaders {
             }
         }
         require(slots == chunk.num_values && chunk.encodings.contains(Encoding.RLE_DICTIONARY) == (indexed > 0));
+        require(!chunk.isSetKey_value_metadata() || chunk.key_value_metadata.contains(countOfIndexed(indexed)));
         if (chunk.isSetEncoding_stats()) {
             require(indexed
                     == chunk.encoding_stats.stream()
@@ -46,7 +55,7 @@ final class PageHeaders {
         }
     }
 
-    /** Not every footer counts pages. A page's indexes are a single run that fills it, unlike its plain values. */
+    /** Footers of 0.3 and before may not count pages. A page's indexes are a single run that fills it, unlike its plain values. */
     static void checkIndexes(byte[] page, int from) throws IOException {
         var rest = ByteBuffer.wrap(page, from, page.length - from);
         int bits = rest.get();

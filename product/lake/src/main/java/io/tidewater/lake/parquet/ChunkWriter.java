@@ -4,6 +4,7 @@ import io.tidewater.api.rows.Varint;
 import io.tidewater.lake.compat.ParquetStatistics;
 import io.tidewater.parquet.BitUnpacker;
 import io.tidewater.parquet.ColumnSummary;
+import io.tidewater.parquet.PageHeaders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -194,6 +195,9 @@ final class ChunkWriter {
         if (dictionaryEncodedPages > 0) {
             encodings.add(Encoding.RLE_DICTIONARY);
             chunk.setDictionary_page_offset(offset);
+            if (dictionaryEncodedPages + plainPages > 1) {
+                chunk.addToKey_value_metadata(PageHeaders.countOfIndexed(dictionaryEncodedPages));
+            }
         }
         if (ParquetStatistics.mayCountPages(leaf.type())) {
             chunk.setEncoding_stats(pageCounts());
