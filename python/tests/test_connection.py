@@ -171,6 +171,21 @@ async def test_a_call_that_a_live_node_has_lost_ends_with_a_retry_signal(node: N
 
 
 @on_a_fake_clock
+async def test_a_lost_ask_ends_while_another_stream_gets_credit(node: Node) -> None:
+    lost = node.append("lost", ALLOWANCE + 1)
+    busy = [node.append("busy", ALLOWANCE + 1) for _ in range(12)]
+
+    for turn, append in enumerate(busy):
+        await node.keep_alive_until(append, pings=True, seconds=25 * (turn + 1))
+        node.say(Kind.GO, turn + 2)
+        node.say(Kind.APPENDED, turn + 2, (7).to_bytes(8))
+        assert (await append)["next_offset"] == 7
+
+    assert lost.done()
+    assert lost.result()["code"] == "unavailable"
+
+
+@on_a_fake_clock
 async def test_a_frozen_node_is_silent_and_then_dropped(node: Node) -> None:
     with pytest.raises(TidewaterError, match="did not answer"):
         await node.append("job", 1)

@@ -17,6 +17,7 @@ The node's own deadline gives that answer, so the routers already send the call 
 **Tests.** `LinksTest.aCallThatALiveNodeHasLost…` and its twin in `test_connection.py` failed before. The first replaces a test that wanted such a call to wait ten minutes,
 and still requires that the connection stays. `anAppendIsNotLostWhileThoseBeforeItAreBeingGranted` holds the exception, in Java only.
 
-**Left.** A lost ask goes unnoticed while other streams of its connection keep getting credit.
+**A lost ask** at first went unnoticed while other streams of its connection kept getting credit. Now only its own stream's grants restart its count, as they do the node's deadline.
+`aLostAskEndsWhileAnotherStreamGetsCredit` and its twin in Python failed before. What a client asks before it admits a node is bounded by the wait for the hello.
 
 **Cost.** One more pass over a connection's calls each second, while one of them is over a second old.

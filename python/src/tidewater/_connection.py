@@ -106,7 +106,8 @@ class Connection:
         self._unwritten: deque[Frame] = deque()
         self._has_unwritten = asyncio.Event()
         self._ticks = self._heard_at = self._ping_answered_at = self._aged_at = 0
-        self._ping_overtook = self._credit_flows = False
+        self._ping_overtook = False
+        self._granted_to: set[tuple[Any, ...]] = set()  # since calls were last aged
         self._pinged_at: int | None = 0
         self.used_at = now()
         self._accepted = self._ping_is_telling = self._slow = self._silent = False
@@ -225,7 +226,8 @@ class Connection:
         elif (call := self._calls.get(number)) is None:
             return
         elif kind == Kind.GO:
-            call.granted = self._credit_flows = True
+            call.granted = True
+            self._granted_to.add(call.stream)
             self._send_granted(call.stream)
         elif kind in (Kind.REPLY, Kind.APPENDED, Kind.REPLY_WITH_ROWS):
             reply = _wire.reply_in(kind, body)
@@ -240,8 +242,8 @@ class Connection:
         Only seconds count in which a ping was answered that went behind every call, so slowness makes none seem lost.
         """
         self._aged_at = self._ticks
-        in_line = set(itertools.chain(*self._asking.values())) if self._credit_flows else set()
-        self._credit_flows = False
+        in_line = {call for stream in self._granted_to for call in self._asking.get(stream, ())}
+        self._granted_to.clear()
         for call in list(self._calls.values()):
             call.owed_s = 0 if call in in_line else call.owed_s + 1
             if call.owed_s > _LOST_AFTER_S + call.fields.get("wait_millis", 0) / 1000 and not call.reply.done():
@@ -275,6 +277,7 @@ class Connection:
                 self._queue(_wire.append(call.number, self._number_of(call), call.fields))
         if not asking:
             del self._asking[stream]
+            self._granted_to.discard(stream)
 
     def _number_of(self, append: _Call) -> int:
         """A stream has a number for each format that it sends, and one order."""

@@ -48,15 +48,25 @@ final class Credits {
         }
     }
 
-    /** A stream that has a number, and its appends that have been asked for and not sent, in any format. */
+    /** A stream's appends that have been asked for and not sent, in any format. */
+    static final class Line {
+        final Deque<Outgoing> asked = new ArrayDeque<>(0);
+        long grantedNanos;
+
+        Line(long nowNanos) {
+            this.grantedNanos = nowNanos;
+        }
+    }
+
+    /** A stream that has a number. */
     static final class Stream {
         final int number;
-        final Deque<Outgoing> asked;
+        final Line line;
         long usedNanos;
 
-        Stream(int number, Deque<Outgoing> asked) {
+        Stream(int number, Line line) {
             this.number = number;
-            this.asked = asked;
+            this.line = line;
         }
     }
 
@@ -102,20 +112,21 @@ final class Credits {
             return;
         }
         stream.usedNanos = outgoing.madeNanos;
+        outgoing.line = stream.line;
         if (outgoing.onRoom != null) {
             // It takes its place in the stream's order when its rows come.
             writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, outgoing.awaitedBytes));
         } else if (outgoing.granted) {
             outgoing.queue = stream;
-            stream.asked.add(outgoing);
+            stream.line.asked.add(outgoing);
             sendGranted(stream);
-        } else if (stream.asked.isEmpty() && unaskedBytes + bytes <= allowance) {
+        } else if (stream.line.asked.isEmpty() && unaskedBytes + bytes <= allowance) {
             outgoing.unaskedBytes = bytes;
             unaskedBytes += bytes;
             write(outgoing, stream);
         } else {
             outgoing.queue = stream;
-            stream.asked.add(outgoing);
+            stream.line.asked.add(outgoing);
             writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, bytes));
         }
     }
@@ -124,8 +135,11 @@ final class Credits {
         allowance = bytes;
     }
 
-    void granted(Outgoing outgoing) {
+    void granted(Outgoing outgoing, long nowNanos) {
         outgoing.granted = true;
+        if (outgoing.line != null) {
+            outgoing.line.grantedNanos = nowNanos;
+        }
         if (outgoing.onRoom != null) {
             outgoing.onRoom.run();
         }
@@ -136,14 +150,14 @@ final class Credits {
     void ended(Outgoing outgoing) {
         unaskedBytes -= outgoing.unaskedBytes;
         if (outgoing.queue != null) {
-            outgoing.queue.asked.remove(outgoing);
+            outgoing.queue.line.asked.remove(outgoing);
             sendGranted(outgoing.queue);
         }
     }
 
     private void sendGranted(@Nullable Stream stream) {
-        while (stream != null && !stream.asked.isEmpty() && stream.asked.element().granted) {
-            Outgoing next = stream.asked.remove();
+        while (stream != null && !stream.line.asked.isEmpty() && stream.line.asked.element().granted) {
+            Outgoing next = stream.line.asked.remove();
             Stream own = next.queue;
             next.queue = null;
             if (own != null && !next.reply.isDone()) {
@@ -168,11 +182,12 @@ final class Credits {
     /** Gives nothing if the call has been dealt with in another way. */
     private @Nullable Stream bind(Outgoing outgoing, Key key) {
         Iterator<Stream> oldest = streams.values().iterator();
-        Stream stream = takesNewNumber(outgoing.madeNanos) ? new Stream(streams.size(), new ArrayDeque<>(0)) : null;
+        Stream stream =
+                takesNewNumber(outgoing.madeNanos) ? new Stream(streams.size(), new Line(outgoing.madeNanos)) : null;
         boolean reused = stream == null;
         while (stream == null && oldest.hasNext()) {
             Stream candidate = oldest.next();
-            stream = candidate.asked.isEmpty() ? candidate : null;
+            stream = candidate.line.asked.isEmpty() ? candidate : null;
         }
         if (stream == null) {
             writer.write(outgoing, new Frame.Request(outgoing.id, outgoing.call));
@@ -197,7 +212,7 @@ final class Credits {
         if (reused) {
             oldest.remove();
         }
-        var bound = new Stream(stream.number, queueOf(key));
+        var bound = new Stream(stream.number, lineOf(key, outgoing.madeNanos));
         streams.put(key, bound);
         return bound;
     }
@@ -207,17 +222,17 @@ final class Credits {
             return true;
         }
         Stream oldest = streams.values().iterator().next();
-        return streams.size() < numbers && (!oldest.asked.isEmpty() || now - oldest.usedNanos < STALE_NANOS);
+        return streams.size() < numbers && (!oldest.line.asked.isEmpty() || now - oldest.usedNanos < STALE_NANOS);
     }
 
     /** A stream has a number for each format that it sends, and one order. */
-    private Deque<Outgoing> queueOf(Key key) {
+    private Line lineOf(Key key, long nowNanos) {
         for (RowFormat format : RowFormat.values()) {
             Stream same = streams.get(key.in(format));
             if (same != null) {
-                return same.asked;
+                return same.line;
             }
         }
-        return new ArrayDeque<>(0);
+        return new Line(nowNanos);
     }
 }

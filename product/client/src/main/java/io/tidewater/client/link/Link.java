@@ -57,7 +57,6 @@ final class Link implements Dialer.Receiver {
     private long agedNanos;
     private boolean pinging = true;
     private boolean accepted;
-    private boolean creditFlows;
     private boolean pingIsTelling;
     private long usedNanos;
     private boolean slow;
@@ -167,8 +166,7 @@ final class Link implements Dialer.Receiver {
         } else if (frame instanceof Frame.Go go) {
             Outgoing outgoing = unanswered.get(go.id());
             if (outgoing != null) {
-                creditFlows = true;
-                credits.granted(outgoing);
+                credits.granted(outgoing, links.loop.nanoTime());
             }
         } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
             if (slow && heardNanos - pingNanos < SLOW_NANOS) {
@@ -191,15 +189,15 @@ final class Link implements Dialer.Receiver {
      * count, and a ping queues behind the calls before it, so a narrow link or a starved node makes no call seem lost.
      */
     private void ageCalls() {
+        long before = agedNanos;
         agedNanos = heardNanos;
         for (Outgoing outgoing : List.copyOf(unanswered.values())) {
-            outgoing.owedSeconds = outgoing.mayWait(creditFlows) ? 0 : outgoing.owedSeconds + 1;
+            outgoing.owedSeconds = outgoing.mayWait(before) ? 0 : outgoing.owedSeconds + 1;
             if (outgoing.owedSeconds > LOST_AFTER_SECONDS + Deadlines.waitMillis(outgoing.call) / 1000) {
                 cancel(outgoing);
                 outgoing.reply.complete(Reply.Failure.of(Deadlines.missed()));
             }
         }
-        creditFlows = false;
     }
 
     private void receiveEarly(Frame frame) {

@@ -24,6 +24,9 @@ final class Outgoing {
     /** Where it waits, if it had to ask for credit. */
     Credits.@Nullable Stream queue;
 
+    /** What an append's stream shares, in whichever format. */
+    Credits.@Nullable Line line;
+
     boolean granted;
 
     /** For how long the node has answered pings, and not this. */
@@ -36,8 +39,9 @@ final class Outgoing {
         this.madeNanos = madeNanos;
     }
 
-    /** The node has no deadline for an ask while it grants others, nor for rows that are still on their way here. */
-    boolean mayWait(boolean creditFlows) {
+    /** The node has no deadline for an ask while it grants others of its stream, nor for rows that are still on their way here. */
+    boolean mayWait(long sinceNanos) {
+        boolean creditFlows = line != null && line.grantedNanos - sinceNanos >= 0;
         return onRoom != null ? granted || creditFlows : queue != null && creditFlows;
     }
 

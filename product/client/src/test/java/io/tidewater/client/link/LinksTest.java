@@ -261,6 +261,20 @@ class LinksTest {
     }
 
     @Test
+    void aLostAskEndsWhileAnotherStreamGetsCredit() {
+        var lost = append("lost", ALLOWANCE + 1);
+
+        for (int id = 2; id < 14; id++) {
+            append("busy", ALLOWANCE + 1);
+            keepAlive(clock.sleep(Duration.ofSeconds(25)), true);
+            socket().say(new Frame.Go(id));
+            socket().say(new Frame.Answer(id, new Reply.Appended(id)));
+        }
+
+        assertThat(lost).isCompletedWithValue(List.of(Reply.Failure.of(Deadlines.missed())));
+    }
+
+    @Test
     void anAppendIsNotLostWhileThoseBeforeItAreBeingGranted() {
         var asked = IntStream.range(0, 12)
                 .mapToObj(any -> append("job", ALLOWANCE + 1))
