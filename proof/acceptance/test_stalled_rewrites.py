@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import follow_with_pyiceberg
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -13,8 +14,8 @@ import read_with_spark
 import tidewater
 from catalog_settings import pyiceberg_settings
 from pyiceberg.catalog.rest import RestCatalog
-from pyiceberg.exceptions import ServiceUnavailableError
-from pyiceberg.table import StaticTable
+from pyiceberg.exceptions import ResolveError, ServiceUnavailableError
+from pyiceberg.table import StaticTable, Table
 from pyspark.sql import SparkSession
 from receipts import readable_checkpoint
 from tidewater import Client
@@ -110,6 +111,64 @@ def test_a_dropped_column_turns_nobody_away(cluster: FrailCluster, tw: Client) -
     assert in_catalog(table, "s.b = 3") == 1
     in_polars = read_with_polars.pinned(receipt).filter(pl.col("s").struct.field("b") == 3).collect().to_dicts()
     assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == in_polars == [{"id": 1, "s": {"b": 3}}]
+
+
+def by_name(table: str) -> Table:
+    return RestCatalog("tw", **pyiceberg_settings()).load_table(table)
+
+
+def append(tw: Client, table: str, row: dict[str, object]) -> int:
+    with tw.stream(table, "job") as stream:
+        stream.append([row])
+    snapshot = tw.checkpoint(table).snapshot_id
+    assert snapshot is not None
+    return snapshot
+
+
+def assert_refused(table: Table, snapshot: int, where: str) -> None:
+    scan = table.scan(where, snapshot_id=snapshot)
+    for read in (scan.to_arrow, scan.count):
+        with pytest.raises((ResolveError, pa.ArrowNotImplementedError)):
+            read()
+    with pytest.raises(ResolveError, match="could filter this snapshot wrongly"):
+        table.scan(snapshot_id=snapshot).to_arrow()
+
+
+def test_pyiceberg_follows_a_snapshot_with_older_files_but_cannot_travel_to_it(
+    cluster: FrailCluster, tw: Client, spark: SparkSession
+) -> None:
+    table = "stalled.travelled"
+    change_and_stall(cluster, tw, table, lambda: tw.add_column(table, "status", "string"))
+    during = append(tw, table, {"id": 2, "status": "ok"})
+    cluster.proxy.mischief = behave
+    readable_checkpoint(tw, table)
+    # So many move the first ones out of the metadata file.
+    after = [append(tw, table, {"id": 3, "status": "ok"}) for _ in range(20)]
+
+    loaded = by_name(table)
+
+    before = loaded.snapshots()[0].snapshot_id
+    assert_refused(loaded, during, "status != 'ok'")
+    assert loaded.scan("id = 1", snapshot_id=before).to_arrow().num_rows == 1
+    assert loaded.scan("status != 'ok'", snapshot_id=after[0]).to_arrow().num_rows == 0
+    assert follow_with_pyiceberg.rows_since(loaded, before)[0].num_rows == 21
+    assert spark.sql(f"select id from tidewater.{table} version as of {during} where status = 'ok'").count() == 1
+
+
+def test_pyiceberg_cannot_travel_to_where_a_name_meant_another_column(cluster: FrailCluster, tw: Client) -> None:
+    table, cluster.proxy.mischief = "stalled.swapped", behave
+    tw.create_table(table, {"id": "int64", "colour": "string", "shade": "string"})
+    first = append(tw, table, {"id": 1, "colour": "red"})
+    tw.rename_column(table, "colour", "former")
+    assert by_name(table).scan("id = 1", snapshot_id=first).to_arrow()["colour"].to_pylist() == ["red"]
+
+    tw.rename_column(table, "shade", "colour")
+
+    loaded = by_name(table)
+    assert_refused(loaded, first, "colour is null")
+    with pytest.raises(pa.ArrowNotImplementedError):
+        loaded.scan("colour = 'red'", snapshot_id=first).to_arrow()
+    assert loaded.scan().to_arrow().to_pylist() == [{"id": 1, "former": "red", "colour": None}]
 
 
 @known("N147: in time travel, PyIceberg gives a filter's name to the column that has it now")

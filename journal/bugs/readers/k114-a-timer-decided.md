@@ -13,7 +13,10 @@
 
 At first `table describe` and `table locations` still gave the plain location. Now the one place that makes receipts withholds it for all. With every node down, only a version that is marked as outdated is withheld, since nobody could clear a doubt.
 
-**Left.** Nodes of 0.3.0 withhold nothing, and older snapshots keep their files (K180). We designed a catalog that closes those snapshots to PyIceberg, and dropped it.
-Leaving them out makes a follower skip their rows in silence. Making their manifest lists unreadable stops the manual's own follower for good, since it reads each append's list, and the catalog cannot tell that from time travel.
+**Older snapshots (K180)** keep their files. We first designed a catalog that leaves them out or spoils their manifest lists, and dropped it, since followers need both.
+Now [PyIceberg's time travel to them fails](../../decisions/readers/refusing-time-travel.md), and followers go on. `test_pyiceberg_follows_a_snapshot_with_older_files_but_cannot_travel_to_it` holds that.
+
+**Left.** Nodes of 0.3.0 withhold nothing, and their snapshots have no mark until they expire. A reader that opens a `metadata_location` does not ask the catalog, and the file must serve Spark too.
+PyIceberg also lets a filter name a column that the snapshot did not have yet. Refusing that would close every snapshot from before any added column.
 
 **Cost.** PyIceberg and Polars cannot read a large table until its rewrite ends.

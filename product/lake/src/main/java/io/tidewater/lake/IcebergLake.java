@@ -297,8 +297,8 @@ public final class IcebergLake implements Lake {
 
     /** That file's JSON as {@link WholeHistory#of} gives it. The file holds only the newest snapshots. */
     public CompletableFuture<List<byte[]>> withHistory(
-            String metadataKey, byte[] stored, boolean onlyCurrent, Set<String> lost) {
-        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, lost);
+            String metadataKey, byte[] stored, boolean onlyCurrent, boolean forPyIceberg, Set<String> lost) {
+        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, forPyIceberg, lost);
     }
 
     /**

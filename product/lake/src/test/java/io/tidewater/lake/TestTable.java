@@ -298,7 +298,7 @@ final class TestTable {
     /** The current version as the catalog gives it. */
     byte[] served() {
         var json = new ByteArrayOutputStream();
-        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), false, lost))
+        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), false, false, lost))
                 .forEach(json::writeBytes);
         return json.toByteArray();
     }

@@ -181,8 +181,9 @@ public final class Commit {
                 ManifestLists.write(id, parentId, sequence, manifests));
         uploads.add(list);
         int schemaId = Math.max(table.schemaId(), parent.currentSchemaId());
+        Summary marked = StaleManifests.mislead(false, manifests, table) ? summary.asOutdated() : summary;
         snapshots.add(new Snapshot(
-                sequence, id, parentId, timestampMillis, summary.entries(), store.locationOf(list.key()), schemaId));
+                sequence, id, parentId, timestampMillis, marked.entries(), store.locationOf(list.key()), schemaId));
     }
 
     private long swellingBytes() {

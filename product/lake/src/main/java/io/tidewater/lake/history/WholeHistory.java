@@ -31,8 +31,9 @@ public final class WholeHistory {
     private static final String TABLE_ID = "tidewater.table-id";
 
     /** Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item. */
-    private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog) {
-        static Run of(List<Snapshot> snapshots) {
+    private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog, boolean hasRefusals) {
+        static Run of(List<Snapshot> stored, TimeTravelGuard guard) {
+            List<Snapshot> snapshots = stored.stream().map(guard::served).toList();
             var later = new ByteArrayOutputStream();
             var log = new ByteArrayOutputStream();
             int apart = Math.min(2, snapshots.size());
@@ -42,7 +43,11 @@ public final class WholeHistory {
                 log.write(',');
                 log.writeBytes(Metadata.toJson(snapshot.logEntry()));
             }
-            return new Run(List.copyOf(snapshots.subList(0, apart)), later.toByteArray(), log.toByteArray());
+            return new Run(
+                    List.copyOf(snapshots.subList(0, apart)),
+                    later.toByteArray(),
+                    log.toByteArray(),
+                    stored.stream().anyMatch(guard::refuses));
         }
 
         /**
@@ -55,20 +60,23 @@ public final class WholeHistory {
                 return this;
             }
             Snapshot root = first.getFirst().squashed();
-            return new Run(List.of(root, first.getLast().after(root)), laterSnapshots, laterLog);
+            return new Run(List.of(root, first.getLast().after(root)), laterSnapshots, laterLog, hasRefusals);
         }
     }
 
-    private final AsyncLoadingCache<String, Run> segments;
+    private record Served(String key, TimeTravelGuard guard) {}
+
+    private final AsyncLoadingCache<Served, Run> segments;
 
     public WholeHistory(LakeStore store, Executor executor, long cacheBytes) {
         this.segments = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
-                .weigher((String _, Run run) -> 1000 + run.laterSnapshots.length + run.laterLog.length)
+                .weigher((Served _, Run run) -> 1000 + run.laterSnapshots.length + run.laterLog.length)
                 .expireAfterAccess(Duration.ofMinutes(15))
-                .buildAsync((key, _) -> store.fetch(key)
-                        .thenApplyAsync(json -> Run.of(Segment.parse(key, json).snapshots()), executor));
+                .buildAsync((segment, _) -> store.fetch(segment.key)
+                        .thenApplyAsync(
+                                json -> Run.of(Segment.parse(segment.key, json).snapshots(), segment.guard), executor));
     }
 
     /**
@@ -77,14 +85,16 @@ public final class WholeHistory {
      * @param onlyCurrent leaves out the other snapshots. The log stays whole, for readers that fetch them later
      * @param lost segments that are known to be. Any other that is missing fails this, since the version may only have expired
      */
-    public CompletableFuture<List<byte[]>> of(Metadata table, boolean onlyCurrent, Set<String> lost) {
+    public CompletableFuture<List<byte[]>> of(
+            Metadata table, boolean onlyCurrent, boolean forPyIceberg, Set<String> lost) {
         if (table.snapshots().isEmpty()) {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
+        TimeTravelGuard guard = forPyIceberg ? TimeTravelGuard.of(table) : TimeTravelGuard.NONE;
         Run newest =
-                Run.of(table.snapshots().stream().map(WholeHistory::parseable).toList());
+                Run.of(table.snapshots().stream().map(WholeHistory::parseable).toList(), guard);
         return Futures.all(SegmentRef.allIn(table).stream()
-                        .map(segment -> fetch(segment, lost))
+                        .map(segment -> fetch(new Served(segment.key(), guard), lost))
                         .toList())
                 .thenApply(found -> {
                     var runs = new ArrayList<Run>();
@@ -95,7 +105,7 @@ public final class WholeHistory {
                             table,
                             runs,
                             onlyCurrent
-                                    ? List.of(Run.of(List.of(table.snapshots().getLast())))
+                                    ? List.of(Run.of(List.of(table.snapshots().getLast()), guard))
                                     : runs);
                 });
     }
@@ -111,8 +121,8 @@ public final class WholeHistory {
         return table.with(table.location(), properties);
     }
 
-    private CompletableFuture<Optional<Run>> fetch(SegmentRef segment, Set<String> lost) {
-        return segments.get(segment.key()).thenApply(Optional::of).exceptionally(failure -> {
+    private CompletableFuture<Optional<Run>> fetch(Served segment, Set<String> lost) {
+        return segments.get(segment).thenApply(Optional::of).exceptionally(failure -> {
             TidewaterException cause = TidewaterException.from(failure);
             boolean mayHaveExpired =
                     MissingObjectException.keyBehind(cause).isPresent() && !lost.contains(segment.key());
@@ -142,7 +152,9 @@ public final class WholeHistory {
             parts.add(run.laterLog);
         }
         parts.add("]".getBytes(UTF_8));
-        byte[] rest = asServed(table).toJsonWithoutSnapshots();
+        byte[] rest = asServed(table)
+                .toJsonWithoutSnapshots(
+                        listed.stream().anyMatch(Run::hasRefusals) ? List.of(TimeTravelGuard.REFUSAL) : List.of());
         // Its fields carry on the object that is already open.
         rest[0] = ',';
         parts.add(rest);

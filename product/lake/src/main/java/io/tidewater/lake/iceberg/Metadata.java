@@ -260,8 +260,9 @@ public record Metadata(
         return toJson(this);
     }
 
-    public byte[] toJsonWithoutSnapshots() {
+    public byte[] toJsonWithoutSnapshots(List<JsonNode> moreSchemas) {
         ObjectNode fields = JSON.valueToTree(this);
+        fields.withArrayProperty("schemas").addAll(moreSchemas);
         return fields.without(List.of("snapshots", "snapshot-log")).toString().getBytes(UTF_8);
     }
 

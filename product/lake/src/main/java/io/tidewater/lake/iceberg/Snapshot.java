@@ -32,6 +32,10 @@ public record Snapshot(
                 schemaId);
     }
 
+    public Snapshot inSchema(int otherId) {
+        return new Snapshot(sequenceNumber, snapshotId, parentSnapshotId, timestampMs, summary, manifestList, otherId);
+    }
+
     public Snapshot after(Snapshot parent) {
         return new Snapshot(
                 sequenceNumber, snapshotId, parent.snapshotId, timestampMs, summary, manifestList, schemaId);

@@ -33,6 +33,9 @@ public record Summary(Map<String, String> entries) {
     /** How many rows all snapshots so far have removed, if any, so that every acknowledged row can be accounted for. */
     private static final String TOTAL_REMOVED = "tidewater.total-removed-records";
 
+    /** Marks a snapshot with files that PyIceberg misreads in the snapshot's own schema. */
+    private static final String OUTDATED = "tidewater.outdated";
+
     /** An amount of data files. */
     public record Amount(long files, long rows, long bytes) {
         public static final Amount NONE = new Amount(0, 0, 0);
@@ -144,7 +147,8 @@ public record Summary(Map<String, String> entries) {
     public Summary shortened() {
         var kept = new LinkedHashMap<>(entries);
         kept.keySet()
-                .retainAll(Set.of("operation", "added-data-files", "added-records", TOTAL_GENERATIONS, REPLACEMENT));
+                .retainAll(Set.of(
+                        "operation", "added-data-files", "added-records", TOTAL_GENERATIONS, REPLACEMENT, OUTDATED));
         return new Summary(kept);
     }
 
@@ -153,6 +157,16 @@ public record Summary(Map<String, String> entries) {
         var kept = new LinkedHashMap<>(Map.of("operation", "overwrite"));
         kept.put(TOTAL_GENERATIONS, entries.getOrDefault(TOTAL_GENERATIONS, ""));
         return new Summary(kept);
+    }
+
+    public Summary asOutdated() {
+        var all = new LinkedHashMap<>(entries);
+        all.put(OUTDATED, "true");
+        return new Summary(all);
+    }
+
+    public boolean isOutdated() {
+        return entries.containsKey(OUTDATED);
     }
 
     public boolean isAppend() {

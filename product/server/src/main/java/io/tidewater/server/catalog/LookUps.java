@@ -145,8 +145,11 @@ final class LookUps {
         ObjectNode config = JsonNodeFactory.instance.objectNode();
         configByBucket.apply(store.buckets().numberOf(key).orElseThrow()).forEach(config::put);
         new TreeMap<>(signing.configFor(exchange, nameIn(exchange.parameters()).table())).forEach(config::put);
+        boolean forPyIceberg =
+                Objects.requireNonNullElse(exchange.header("user-agent"), "").startsWith("PyIceberg/");
         // A version never changes, and nor does the history that it is served with.
-        String tag = "\"" + UUID.nameUUIDFromBytes((location + onlyCurrent + config).getBytes(UTF_8)) + "\"";
+        String tag =
+                "\"" + UUID.nameUUIDFromBytes((location + onlyCurrent + forPyIceberg + config).getBytes(UTF_8)) + "\"";
         if (Objects.requireNonNullElse(exchange.header("if-none-match"), "").contains(tag)) {
             exchange.addHeader("ETag", tag);
             return new Answer(304, Answer.JSON, new byte[0]);
@@ -162,7 +165,7 @@ final class LookUps {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
                     key,
                     small ? 0 : (long) PARSED_GROWTH * stored.length,
-                    () -> lake.withHistory(key, stored, onlyCurrent, lost))));
+                    () -> lake.withHistory(key, stored, onlyCurrent, forPyIceberg, lost))));
             parts.add(new byte[] {'}'});
             exchange.addHeader("ETag", tag);
             return answerOf(exchange, parts);
