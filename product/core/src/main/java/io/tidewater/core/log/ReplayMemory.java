@@ -12,7 +12,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Paces the replays of one node's takeovers. Each dead node left up to its whole memory in its logs, so the last survivor of
+ * Paces the replays of one node's takeovers, also those that begin ahead of a hand-over. Each dead node left up to its whole memory in its logs, so the last survivor of
  * many must pack the rows of some shards before it reads the next. Thread-safe.
  */
 public final class ReplayMemory implements Replay.Pacer {

@@ -227,11 +227,17 @@ final class Claims {
         if (states.get(id) instanceof Taking || states.get(id) instanceof Serving) {
             return Futures.done();
         }
+        replayMemory.begin(id);
         CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
         prepared.put(id, read);
-        loop.resume(read)
-                .whenComplete((_, _) ->
-                        loop.schedule(timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE), () -> prepared.remove(id, read)));
+        loop.resume(read).whenComplete((_, failure) -> {
+            Duration kept = failure == null ? timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE) : Duration.ZERO;
+            loop.schedule(kept, () -> {
+                if (prepared.remove(id, read) && !(states.get(id) instanceof Taking)) {
+                    replayMemory.end(id);
+                }
+            });
+        });
         return read;
     }
 

@@ -1,0 +1,36 @@
+package io.tidewater.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.simulator.cluster.Machine;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A log that is read before its shard is handed over takes as much memory as one that is read for a takeover. */
+class PreparedReplayTest {
+    @AutoClose
+    final Story story = new Story(Settings.builder().shards(1).shardsPerNode(0).packInterval(Duration.ofMinutes(5)), 1);
+
+    @Test
+    void itsRowsCountUntilTheHandOverIsGivenUp() {
+        Machine heir = story.peersOf(story.owner()).getFirst();
+        MemoryPool replays = heir.memoryFor(MemoryUse.REPLAYS);
+        var writer = story.open("job");
+        for (int batch = 0; batch < 20; batch++) {
+            story.await(writer.append(50));
+        }
+
+        story.await(
+                story.ask(heir, new Call.PrepareShard(story.manifest().shard().name())));
+
+        assertThat(replays.heldBytes())
+                .isGreaterThan(story.manifest().holdings().loggedBytes() / 2);
+        story.pass(30);
+        assertThat(replays.heldBytes()).isZero();
+    }
+}
