@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -18,8 +19,10 @@ class ReceiptLifeTest {
     @AutoClose
     final Story story = new Story(Story.hasty().retention(Duration.ofSeconds(20)), 1);
 
-    @Test
-    void aClockThatJumpsAheadDeletesNothingEarly() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClockThatJumpsAheadDeletesNothingEarly(boolean storeTellsTheTime) {
+        story.cluster.store().tellTheTime(storeTellsTheTime);
         String version = checkpoint();
         checkpoint();
         story.pass(2);
@@ -28,6 +31,7 @@ class ReceiptLifeTest {
         story.pass(5);
 
         assertThat(story.cluster.store().objects().keySet()).contains(version);
+        story.until(() -> !story.cluster.store().objects().containsKey(version));
     }
 
     @Test

@@ -103,6 +103,20 @@ class TransactionTest {
         assertThat(story.rows()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFastClockExpiresNoPartEarly(boolean storeTellsTheTime) {
+        story.cluster.store().tellTheTime(storeTellsTheTime);
+        Holder holder = open();
+        story.await(holder.stage(story.newClient(), holder.prepare(SMALL), 0, SMALL));
+
+        story.cluster.machines().forEach(machine -> machine.setClockError(Duration.ofHours(2)));
+        story.pass(PART_SECONDS - 10);
+
+        assertThat(story.tablet(0).staged().isEmpty()).isFalse();
+        story.until(() -> story.tablet(0).staged().isEmpty());
+    }
+
     @Test
     void aStagedCommitPublishesEarlierSmallOnesFirst() {
         Holder holder = open();

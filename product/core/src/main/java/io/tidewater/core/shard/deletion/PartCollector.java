@@ -13,10 +13,12 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,10 +32,12 @@ public final class PartCollector {
 
     private final ShardContext context;
     private final Set<Tablet> homes = new LinkedHashSet<>();
+    private final Ages ages;
     private boolean running;
 
     public PartCollector(ShardContext context) {
         this.context = context;
+        this.ages = new Ages(context.env().loop());
     }
 
     public void start() {
@@ -50,21 +54,38 @@ public final class PartCollector {
 
     private CompletableFuture<Void> round(Runnable stepped) {
         homes.removeIf(home -> home.isDropped() || home.staged().isEmpty());
+        Predicate<StagedBatch> expired = expiry();
         CompletableFuture<Void> all = Futures.done();
         for (Tablet home : List.copyOf(homes)) {
             // A table whose bucket is down holds up no other, and still fails the round.
             CompletableFuture<Void> before = all;
             all = before.exceptionally(_ -> null)
-                    .thenComposeAsync(_ -> collect(home, stepped), context.env().loop())
+                    .thenComposeAsync(
+                            _ -> collect(home, expired, stepped), context.env().loop())
                     .thenCompose(_ -> before);
         }
         return all;
     }
 
-    private CompletableFuture<Void> collect(Tablet home, Runnable stepped) {
+    private Predicate<StagedBatch> expiry() {
+        Duration kept = context.settings().partRetention();
+        if (context.env().store().storeTime(context.manifest().folder().log()).isPresent()) {
+            long oldest = context.commitTimeMillis() - kept.toMillis();
+            return batch -> batch.stagedAtMillis() < oldest;
+        }
+        Set<String> old = Set.copyOf(ages.olderThan(
+                kept,
+                homes.stream()
+                        .flatMap(home -> home.staged().batches().stream())
+                        .map(StagedBatch::listKey)
+                        .toList()));
+        return batch -> old.contains(batch.listKey());
+    }
+
+    private CompletableFuture<Void> collect(Tablet home, Predicate<StagedBatch> expired, Runnable stepped) {
         CompletableFuture<Void> done = Futures.done();
         for (List<StagedBatch> some :
-                spentIn(home).gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+                spentIn(home, expired).gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
             done = done.thenCompose(_ -> Futures.all(
                             some.stream().map(batch -> unstage(home, batch)).toList()))
                     .thenRun(stepped);
@@ -72,14 +93,10 @@ public final class PartCollector {
         return done;
     }
 
-    private Stream<StagedBatch> spentIn(Tablet home) {
+    private Stream<StagedBatch> spentIn(Tablet home, Predicate<StagedBatch> expired) {
         List<StagedBatch> batches = home.staged().batches();
-        long oldest =
-                context.commitTimeMillis() - context.settings().partRetention().toMillis();
-        Set<String> fresh = batches.stream()
-                .filter(batch -> batch.stagedAtMillis() >= oldest)
-                .map(StagedBatch::part)
-                .collect(Collectors.toSet());
+        Set<String> fresh =
+                batches.stream().filter(expired.negate()).map(StagedBatch::part).collect(Collectors.toSet());
         Set<Long> holders = home.transactions().entries().stream()
                 .map(SavedTransaction::token)
                 .collect(Collectors.toSet());

@@ -17,10 +17,13 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.StoreTime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,6 +49,7 @@ public final class TrashCollector {
     private final ObjectStore store;
     private final ShardId shard;
     private final HighWaterMarks highWater;
+    private final Ages ages;
     private long filed;
     private long rounds;
     private String emptiedThrough = "";
@@ -56,6 +60,7 @@ public final class TrashCollector {
         this.lists = new TrashLists(context, this::delete);
         this.store = context.env().store();
         this.shard = context.manifest().shard();
+        this.ages = new Ages(context.env().loop());
         Duration grace = new Timing(context.settings().failureTimeout()).storeTimeout();
         this.highWater = new HighWaterMarks(store, () -> context.env().loop().sleep(grace));
     }
@@ -135,7 +140,12 @@ public final class TrashCollector {
     /** One shard empties for all that have split from it, however many they are. A list that fails holds up no other. */
     private CompletableFuture<Void> emptyAfter(String start) {
         return context.resume(store.list(Keys.trashOf(shard), start, AT_ONCE)).thenCompose(keys -> {
-            long now = surelyReachedMillis();
+            Optional<StoreTime> time = store.storeTime(Keys.trashOf(shard));
+            if (time.isEmpty()) {
+                return emptyByAge();
+            }
+            // This node's clock may be ahead, so the store's must have come as far.
+            long now = Math.min(context.env().loop().wallMillis(), time.get().earliestMillis());
             List<String> due =
                     keys.stream().filter(key -> Keys.numberIn(key) <= now).toList();
             emptiedThrough = due.isEmpty() ? start : due.getLast();
@@ -148,12 +158,18 @@ public final class TrashCollector {
         });
     }
 
-    /** This node's clock may be ahead, so the store's must have come as far. */
-    private long surelyReachedMillis() {
-        long own = context.env().loop().wallMillis();
-        return store.storeTime(Keys.trashOf(shard))
-                .map(time -> Math.min(own, time.earliestMillis()))
-                .orElse(own);
+    private CompletableFuture<Void> emptyByAge() {
+        Duration retention = context.settings().retention();
+        Duration longestWait = Collections.max(
+                List.of(retention.plus(marginOf(retention)), context.settings().packRetention()));
+        return context.resume(store.list(Keys.trashOf(shard))).thenCompose(keys -> {
+            long now = context.env().loop().wallMillis();
+            return lists.empty(
+                    ages.olderThan(longestWait, keys).stream()
+                            .filter(key -> Keys.numberIn(key) <= now)
+                            .toList(),
+                    now);
+        });
     }
 
     private CompletableFuture<Void> delete(List<String> garbage, Permit permit) {
