@@ -5,12 +5,8 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | part | lead | evidence |
 | --- | --- | --- |
 | posts | A late copy is judged before a large post's pack is uploaded. If its owner then freezes for five minutes, it may be stored again | read |
-| clocks | On a store without `Date`, a fast node may delete receipts' files and staged parts early, and refuses other nodes' posts as too old | read; the refusal was simulated |
-| store | A checkpoint did not end in 200 s while every write of a metadata file took 7 s. Only a read's timeout grows | seen |
 | placement | A node whose log writes took 0.6 s kept its shards for over 40 s | seen, before and after the fixes to placement |
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
-| memory | Logs that are read before a takeover are not paced together | read |
-| filters | `x != 5e-324` is refused on a `double` | seen |
 | readers | PyIceberg aborts inside pyarrow on a filtered scan with a map column | seen twice, not reduced |
 | repair | After `restore --yes`, a scan since a position had three rows more than its model. A lost delete may explain them | seen once |
 | repair | Copying `identity` to a lost `cluster` puts an upgraded cluster at level 3 for a minute | read |
