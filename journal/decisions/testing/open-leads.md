@@ -7,7 +7,6 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | posts | A late copy is judged before a large post's pack is uploaded. If its owner then freezes for five minutes, it may be stored again | read |
 | placement | A node whose log writes took 0.6 s kept its shards for over 40 s | seen, before and after the fixes to placement |
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
-| readers | PyIceberg aborts inside pyarrow on a filtered scan with a map column | seen twice, not reduced |
 | repair | After `restore --yes`, a scan since a position had three rows more than its model. A lost delete may explain them | seen once |
 | repair | Copying `identity` to a lost `cluster` puts an upgraded cluster at level 3 for a minute | read |
 | backup | `bucket add` accepts a prefix that holds a backup, and later backups there are refused | seen |
