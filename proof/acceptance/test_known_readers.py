@@ -2,10 +2,13 @@
 
 import math
 import struct
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from datetime import date
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import polars as pl
@@ -193,3 +196,30 @@ def test_pyiceberg_compares_older_files_with_a_decimal_that_needs_the_new_digits
 
     with the_fault():
         assert unless_it_raises(pa.ArrowInvalid, lambda: in_pyiceberg(receipt, "d < 1234567.50")) == 1
+
+
+FILTER_IN_BATCHES = """
+import resource, sys
+from pyiceberg.catalog.rest import RestCatalog
+from catalog_settings import pyiceberg_settings
+
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+scan = RestCatalog("tw", **pyiceberg_settings()).load_table(sys.argv[1]).scan("id = 1")
+print(scan.to_arrow().num_rows, flush=True)
+print(scan.to_arrow_batch_reader().read_all().num_rows)
+"""
+
+
+@known("N635: pyarrow aborts the process when it casts the keys of a filtered map")
+def test_pyiceberg_reads_a_filtered_map_of_structs_in_batches(tw: Client) -> None:
+    kind = pa.map_(pa.string(), pa.struct({"a": pa.int64()}))
+    rows = [{"id": n % 2, "m": {"k": {"a": n}}} for n in range(6)]
+    receipt = store(tw, "known.mapped", rows, {"id": pa.int64(), "m": kind})
+
+    command = [sys.executable, "-c", FILTER_IN_BATCHES, receipt.pinned_name]
+    counts = subprocess.run(command, cwd=Path(read_with_pyiceberg.__file__).parent, capture_output=True, check=False)
+
+    assert counts.stdout.startswith(b"3\n")
+    assert counts.returncode == 0 or b"keys array should have no nulls" in counts.stderr
+    with the_fault():
+        assert counts.stdout == b"3\n3\n"

@@ -9,4 +9,6 @@
 **Weighed, and not built.** Raising the bound only moves it. Shared arrays of nulls would spare the node, but the row must also be encoded, and clients refuse a batch of that size.
 Refusing the change needs every file's longest list, which no manifest has. A real fix is a kind of column that is only nulls, in memory and on the wire.
 
+The bound is the one that an append has, so the table would refuse that row today too. The scan fails and names the cause, and no row is lost.
+
 **Test.** `KnownWideListsTest.aVeryLongListIsReadAfterManyFieldsAreAddedInsideIt` is expected to fail.

@@ -13,4 +13,6 @@ No fix was built. These were considered:
 | Upload the rows elsewhere, and log a pointer that fits one packet | It would all but close the gap. But every append would wait for two writes in turn, and replay, trimming, backup and repair would all need the new format |
 | Fence in another key | That is the new fence which [leaving a dead bucket](../../decisions/log/leaving-a-dead-bucket.md) needs. It risks rows to shorten a stall that ends by itself |
 
+**Why none can be, with one write for each append.** The old owner answers its clients as soon as the store confirms that key. So an heir may serve only once it knows that key's fate, and the store tells nobody until the lock ends.
+
 **Test.** `KnownStoreTroubleTest.aShardIsTakenOverWhileTheStoreLocksTheKeyOfAHalfSentWrite` is expected to fail. It also requires that the append succeeds once the lock ends.

@@ -12,4 +12,4 @@
 
 **Fix.** The catalog [makes PyIceberg's time travel to such a snapshot fail](../../decisions/readers/refusing-time-travel.md). `test_pyiceberg_cannot_travel_to_where_a_name_meant_another_column` holds that.
 
-**Left.** `count()` still gives 0 if statistics rule out every file for the wrong column, since it then uses no schema. A reader that opens a `metadata_location` does not ask the catalog.
+**Left.** `count()` still gives 0 if statistics rule out every file for the wrong column, since it then uses no schema, and a batch reader gives no batch if no row passes. A reader that opens a `metadata_location` does not ask the catalog.
