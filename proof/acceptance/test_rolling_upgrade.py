@@ -9,6 +9,7 @@ import tidewater
 from frail import FrailCluster, StoreRequest
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, ROOT, wait_until
 from releases import FORMAT_3, release
+from repairs import NO_PACKS, TABLE, Writer, notes, stop_nodes
 from steady_load import steady_load
 
 # The level rises after 50 of these.
@@ -78,3 +79,43 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         [old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False, timeout=PATIENCE_S
     )
     assert refused.returncode == 1 and b"upgrade Tidewater" in refused.stderr
+
+
+@pytest.mark.parametrize("owner", ["old", "new"])
+def test_both_releases_replay_a_writer_alike_after_one_of_two_like_names_is_dropped(
+    frail: FrailCluster, owner: str
+) -> None:
+    old = str(release(FORMAT_3) / "tidewater")
+    frail.launcher = old
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+
+    def hand_over(launcher: str) -> None:
+        stop_nodes(frail)
+        frail.launcher = launcher
+        # The level must not rise.
+        frail.start_nodes(*NO_PACKS, "--failure-timeout=1m")
+
+    if owner == "new":
+        hand_over(LAUNCHER)
+    with tidewater.connect(frail.urls[0]) as client:
+        frail.run("table", "create", TABLE, "--columns", 'note string, city string, "city " string')
+        writer = Writer(frail)
+        writer.append("early")
+        with client.stream(TABLE, "native") as stream, client.transaction(TABLE, "job") as out:
+            if owner == "old":
+                client.drop_column(TABLE, "city")
+                client.rename_column(TABLE, "city ", "city")
+            else:
+                client.drop_column(TABLE, "city ")
+            stream.append([{"note": "streamed"}])
+            out.append([{"note": "committed"}])
+            out.commit()
+        writer.append("late")
+        for offset, note in enumerate(["early", "late"]):
+            writer.offset = offset
+            assert "code" not in writer.attempt(note)
+
+    hand_over(LAUNCHER if owner == "old" else old)
+
+    assert notes(frail) == ["committed", "early", "late", "streamed"]

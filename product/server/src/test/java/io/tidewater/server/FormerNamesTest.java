@@ -173,6 +173,27 @@ class FormerNamesTest {
     }
 
     @Test
+    void aWriterStopsWhenTheColumnWithAStrayBlankTakesTheOthersName() {
+        client.createTable("former.twin", "city string, \"city \" string");
+        TableWriter stream = client.stream("former.twin", "job");
+        try (Transaction out = client.transaction("former.twin", "job")) {
+            client.dropColumn("former.twin", "city");
+            client.renameColumn("former.twin", "city ", "city");
+            assertRefused(ErrorCode.SCHEMA_CONFLICT, () -> {
+                try (stream) {
+                    stream.append(List.of(Map.of("city", "Oslo")));
+                }
+            });
+            assertRefused(ErrorCode.SCHEMA_CONFLICT, () -> {
+                out.append(List.of(Map.of("city", "Oslo")));
+                out.commit(null);
+            });
+            out.abandon();
+        }
+        assertThat(client.scan("former.twin").readAll().rows()).isEmpty();
+    }
+
+    @Test
     void aWriterCarriesOnWhenAColumnWithAStrayBlankIsDropped() {
         client.createTable("former.blank", "city string, \"city \" string");
         try (TableWriter stream = client.stream("former.blank", "job")) {

@@ -112,6 +112,40 @@ public record SchemaHistory(List<Schema> schemas) {
         return movedName(schemaId, id -> !live.contains(id));
     }
 
+    /**
+     * The same as a log's replay judges it, which is part of the stored format. Of the fields that share a place it sees only the
+     * last, so it may be wrong either way.
+     */
+    public Optional<String> replacedNameInALog(int schemaId) {
+        Set<Integer> live = idsOf(current());
+        Set<Place> held = fieldsByPlace(current()).keySet();
+        Schema then = schemas.get(schemaId);
+        return fieldsByPlace(then).entrySet().stream()
+                .filter(old -> held.contains(old.getKey()))
+                .map(old -> old.getValue().get(old.getValue().size() - 1).id())
+                .filter(id -> !live.contains(id))
+                .map(id -> String.join(".", then.pathTo(id)))
+                .findFirst();
+    }
+
+    /** Whether a log would refuse rows in this schema for no good reason. */
+    public boolean isWronglyRefusedByALog(int schemaId) {
+        return schemaId < schemas.size() - 1
+                && hasPaddedName(schemas.get(schemaId).fields())
+                && replacedNameInALog(schemaId).isPresent()
+                && replacedName(schemaId).isEmpty();
+    }
+
+    private static boolean hasPaddedName(List<Field> fields) {
+        for (Field field : fields) {
+            if (!field.name().strip().equals(field.name())
+                    || hasPaddedName(field.type().children())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A name of this schema that now means another column. */
     public Optional<String> movedName(int schemaId) {
         return movedName(schemaId, id -> true);

@@ -159,10 +159,13 @@ public final class RowChecker {
 
     /**
      * The schema in which an append's rows are stored. That is the writer's own, unless it would round numbers for which
-     * the table now has a double. Rows that are to be refused for their schema keep it.
+     * the table now has a double, or the log would wrongly refuse it. Rows that are to be refused for their schema keep it.
      */
     public static int schemaIdFor(Call.Append call, List<Schema> tableSchemas) {
         int newest = tableSchemas.size() - 1;
+        if (isWronglyRefused(call, call.schemaId(), tableSchemas)) {
+            return newest;
+        }
         boolean wouldRound = call.schemaId() < newest
                 && call.format() != RowFormat.NATIVE
                 && tableSchemas.get(newest).widensAFloatOf(tableSchemas.get(call.schemaId()));
@@ -175,6 +178,18 @@ public final class RowChecker {
                 : call.schemaId();
     }
 
+    /** Whether the log would refuse this append in that schema, though its rows are good. */
+    public static boolean isWronglyRefused(Call.Append call, int schemaId, List<Schema> tableSchemas) {
+        return schemaId >= 0
+                && isJudgedByItsSchema(call)
+                && new SchemaHistory(tableSchemas).isWronglyRefusedByALog(schemaId);
+    }
+
+    /** A post needs the newest schema, and a part's rows are not logged. */
+    public static boolean isJudgedByItsSchema(Call.Append call) {
+        return call.purpose() == null || call.purpose() == Call.Append.Purpose.COMMIT;
+    }
+
     private LogRecord.Append check(Call.Append call, TabletRef ref, List<Schema> tableSchemas, int limitBytes) {
         int schemaId = schemaIdFor(call, tableSchemas);
         Schema schema = tableSchemas.get(schemaId);
@@ -185,6 +200,8 @@ public final class RowChecker {
         } else if (call.format() == RowFormat.NATIVE_DOUBLES) {
 
             batch = BatchCodec.encode(BatchCodec.decodeUnrounded(sent, batch, schema, limitBytes));
+        } else if (schemaId != call.schemaId() && call.format() == RowFormat.NATIVE) {
+            batch = BatchCodec.encode(BatchCodec.decode(sent, batch).project(schema));
         } else if (schemaId != call.schemaId() && !schema.isExtensionOf(sent)) {
             // The names are the writer's.
             byte[] unrounded = BatchCodec.encode(decoder.decode(call.format(), batch, sent.withDoubles(), limitBytes));

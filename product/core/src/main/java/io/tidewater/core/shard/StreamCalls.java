@@ -214,7 +214,9 @@ final class StreamCalls {
 
     private void take(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet, Completion<Reply> reply) {
         List<Schema> known = tablet.definition().schemas();
-        OptionalInt first = known.size() == 1 || call.format() == RowFormat.NATIVE || call.schemaId() < 0
+        boolean staysAsSent =
+                call.format() == RowFormat.NATIVE && !RowChecker.isWronglyRefused(call, call.schemaId(), known);
+        OptionalInt first = known.size() == 1 || staysAsSent || call.schemaId() < 0
                 ? OptionalInt.empty()
                 : tablet.schemaOfFirstCopy(call, context.manifest().recentBatches());
         if (first.isPresent() && first.getAsInt() != RowChecker.schemaIdFor(call, known)) {
@@ -272,7 +274,24 @@ final class StreamCalls {
 
     private void log(Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply) {
         admission.decoded(call, sent);
-        submit(call, sent, tablet, reply, outcome -> answer(call, sent, tablet, reply, outcome));
+        Runnable submit =
+                () -> submit(call, sent, tablet, reply, outcome -> answer(call, sent, tablet, reply, outcome));
+        Optional<Outcome.Refused> outdated = sent.rows() > 0 && RowChecker.isJudgedByItsSchema(call)
+                ? tablet.formerSchemas().obstacleToNewRows(sent.schemaId())
+                : Optional.empty();
+        if (outdated.isEmpty()
+                || tablet.formerSchemas().obstacleTo(sent.schemaId()).isPresent()) {
+            submit.run();
+            return;
+        }
+        // The log would take these rows, so only a repeat may reach it.
+        reply.after(lookup.confirmed(sent.tablet()), now -> {
+            if (now.schemaOfFirstCopy(call, context.manifest().recentBatches()).isPresent()) {
+                submit.run();
+            } else {
+                reply.succeed(Replies.of(outdated.get()));
+            }
+        });
     }
 
     private void submit(
@@ -340,6 +359,11 @@ final class StreamCalls {
             reply.after(
                     context.env().offload(() -> RowChecker.withOtherDigests(sent, known, call.purpose() == null)),
                     others -> tryDigests(call, sent, tablet, reply, first, others.iterator()));
+        } else if (first instanceof Outcome.Refused refused
+                && refused.code() == ErrorCode.SCHEMA_CONFLICT
+                && RowChecker.isWronglyRefused(
+                        call, sent.schemaId(), tablet.definition().schemas())) {
+            reply.succeed(admission.refuse("a column was dropped while this batch was on its way"));
         } else {
             reply.succeed(replyTo(call, sent, first));
         }

@@ -69,7 +69,7 @@ public final class Stager {
         }
         Optional<Outcome> settled = home.staged()
                 .settled(batch, home.formerSchemas())
-                .or(() -> home.formerSchemas().obstacleTo(batch.schemaId()));
+                .or(() -> home.formerSchemas().obstacleToNewRows(batch.schemaId()));
         if (settled.isPresent()) {
             return confirmed(settled.get());
         }

@@ -13,16 +13,26 @@ import java.util.Optional;
 public final class FormerSchemas {
     private final TableDefinition table;
     private final Map<Integer, Optional<Outcome.Refused>> obstacles = new HashMap<>();
+    private final Map<Integer, Optional<Outcome.Refused>> obstaclesToNewRows = new HashMap<>();
 
     FormerSchemas(TableDefinition table) {
         this.table = table;
     }
 
-    /** Why new rows in this schema may not be stored, if they may not. */
+    /** Why logged rows in this schema are not stored, if they are not. Every release must judge that alike. */
     public Optional<Outcome.Refused> obstacleTo(int schemaId) {
         return schemaId >= table.schemaId()
                 ? Optional.empty()
                 : obstacles.computeIfAbsent(
+                        schemaId,
+                        _ -> table.history().replacedNameInALog(schemaId).map(this::refusalFor));
+    }
+
+    /** Why new rows in this schema may not be stored, if they may not. No replay asks this. */
+    public Optional<Outcome.Refused> obstacleToNewRows(int schemaId) {
+        return schemaId >= table.schemaId()
+                ? Optional.empty()
+                : obstaclesToNewRows.computeIfAbsent(
                         schemaId, _ -> table.history().replacedName(schemaId).map(this::refusalFor));
     }
 
