@@ -170,9 +170,12 @@ class Fitter:
         """
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
+        levels = {name: level for name, level in _frames.named_levels_of(rows).items() if self._has_place(name)}
         if _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.
-            rows = self._rows_in(rows)
+            rows = _with_levels(self._rows_in(rows), levels)
+        elif levels:
+            rows = self._structs_with_levels(rows, levels)
         if _frames.is_frame_of("polars", rows) and any(mapped(_frames.is_beyond_arrow, rows.dtypes)):
             if len(rows):
                 self._check_columns(rows.columns, [_sample_of_polars(series) for series in rows])
@@ -234,6 +237,19 @@ class Fitter:
             if not any(are_rows) or any(mapped(self._has, names)):
                 raise TypeError("append takes rows, and this Series holds the cells of one row: give row.to_dict()")
         return items
+
+    def _structs_with_levels(self, series: Any, levels: dict[str, Any]) -> pa.Table | list[Any]:
+        table = pa.table(series)
+        own = {name.strip().lower() for name in table.column_names}
+        for name, level in levels.items():
+            if name.strip().lower() not in own:
+                if (column := self._from_series(name, level)) is None:
+                    return _with_levels(_frames.objects_of(series), levels)
+                table = table.append_column(name, column)
+        return table
+
+    def _has_place(self, name: str) -> bool:
+        return self._has(name) or (self._writer is not None and self._writer.has_place_now(name.strip().lower()))
 
     def _row_by_row(
         self, rows: list[dict[str, Any]], typed: dict[str, Any], rejected: dict[int, str], *, declared: bool = True
@@ -540,6 +556,17 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
         return frozenset([*rows.columns, *(name for name in rows.index.names if name is not None)])
     # What pandas notes in an Arrow table may stand for a column.
     return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
+
+
+def _with_levels(rows: list[Any], levels: dict[str, Any]) -> list[Any]:
+    """Gives each row the values of a Series' index, unless it has its own under those names."""
+    for name, level in levels.items():
+        for at, value in enumerate(_frames.objects_of_pandas(level)):
+            if (given := named_values(rows[at])) is not None:
+                pairs = list(given)
+                if all(str(own).strip().lower() != name.strip().lower() for own, _ in pairs):
+                    rows[at] = _frames.mapping_of([*pairs, (name, value)])
+    return rows
 
 
 def _is_number(arrow: pa.DataType) -> bool:

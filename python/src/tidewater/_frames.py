@@ -212,6 +212,14 @@ def with_named_index(frame: Any) -> Any:
     return flat
 
 
+def named_levels_of(rows: Any) -> dict[str, Any]:
+    """The named levels of a pandas Series' index, each as a Series."""
+    pandas = if_imported("pandas")
+    if pandas is None or not isinstance(rows, pandas.Series):
+        return {}
+    return {str(name): level for name, level in with_named_index(pandas.DataFrame(index=rows.index)).items()}
+
+
 def noted_ranges(schema: pa.Schema) -> list[str]:
     """The named index levels of which pandas has left Arrow only a start and a step."""
     note = json.loads((schema.metadata or {}).get(b"pandas") or "{}")

@@ -1,0 +1,40 @@
+"""The named index of a pandas Series of rows, such as `groupby().apply()` gives."""
+
+from typing import Any
+from uuid import uuid4
+
+import pandas
+import pyarrow as pa
+import pytest
+
+from tidewater import Client
+
+NODES = 1
+
+pytestmark = pytest.mark.parametrize("dtype", [object, pandas.ArrowDtype(pa.struct({"clicks": pa.int64()}))], ids=str)
+USERS = pandas.Index([7, 8], name="user")
+
+
+def stored(tw: Client, columns: dict[str, str], dtype: Any, index: Any, *, gains: bool = False) -> Any:
+    table = tw.create_table(f"series.t{uuid4().hex}", columns | {"clicks": "int64"}).name
+    if gains:
+        tw.gain_columns(table)
+    with tw.transaction(table, "job") as out:
+        out.append(pandas.Series([{"clicks": 1}, {"clicks": 2}], index, dtype))
+        out.commit("1")
+    return tw.scan(table).to_arrow().sort_by("clicks").to_pydict()
+
+
+def test_it_fills_or_brings_a_column(tw: Client, dtype: Any) -> None:
+    wanted = {"user": [7, 8], "clicks": [1, 2]}
+    assert stored(tw, {"user": "int64"}, dtype, USERS) == stored(tw, {}, dtype, USERS, gains=True) == wanted
+
+
+def test_so_does_each_named_level(tw: Client, dtype: Any) -> None:
+    index = pandas.MultiIndex.from_tuples([(2**53 + 1, "a", 0), (None, "b", 1)], names=["user", "Page", None])
+    wanted = {"user": [2**53 + 1, None], "page": ["a", "b"], "clicks": [1, 2]}
+    assert stored(tw, {"user": "int64", "page": "string"}, dtype, index) == wanted
+
+
+def test_it_yields_to_the_rows_own_values_and_needs_no_column(tw: Client, dtype: Any) -> None:
+    assert stored(tw, {}, dtype, USERS.rename("Clicks")) == stored(tw, {}, dtype, USERS) == {"clicks": [1, 2]}
