@@ -50,22 +50,28 @@ public final class Runs {
         return lastNumber().thenCompose(last -> finishedThrough(last, last));
     }
 
-    /** Entries are deleted only below one that finishes a run, so a gap means that there is a newer one. */
+    /**
+     * Entries are deleted only below one that finishes a run, so a gap means that there is a newer one. A superseded run can
+     * fill such a gap with its own result, so what is read counts only if no entry has been added meanwhile.
+     */
     private CompletableFuture<Optional<Run>> finishedThrough(long number, long last) {
         if (number == 0) {
             return Futures.completed(Optional.empty());
         }
         return read(number).thenCompose(found -> {
-            if (found.isEmpty()) {
-                return lastNumber().thenCompose(newest -> {
-                    if (newest <= last) {
-                        throw new TidewaterException(
-                                ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
-                    }
-                    return finishedThrough(newest, newest);
-                });
+            if (found.isPresent() && found.get().entry.result() == null) {
+                return finishedThrough(number - 1, last);
             }
-            return found.get().entry.result() != null ? Futures.completed(found) : finishedThrough(number - 1, last);
+            return lastNumber().thenCompose(newest -> {
+                if (newest > last) {
+                    return finishedThrough(newest, newest);
+                }
+                if (found.isEmpty()) {
+                    throw new TidewaterException(
+                            ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
+                }
+                return Futures.completed(found);
+            });
         });
     }
 

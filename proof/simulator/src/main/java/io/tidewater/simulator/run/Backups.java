@@ -279,6 +279,10 @@ public final class Backups {
                     }))
                     .thenCompose(ended -> {
                         finished = true;
+                        if (!ended.outcome.finished()) {
+                            world.fail(Promise.RestoresAreExact.broken(
+                                    "a restore found " + ended.outcome.result().losses()));
+                        }
                         return auditor.read().whenComplete((tables, failure) -> {
                             if (failure != null) {
                                 world.fail(failure);
@@ -307,10 +311,6 @@ public final class Backups {
         }
 
         private void check(Restore.Outcome outcome, Map<TableName, RestoreAuditor.Table> tables, Start start) {
-            if (!outcome.finished()) {
-                world.fail(Promise.RestoresAreExact.broken(
-                        "a restore found " + outcome.result().losses()));
-            }
             Start began = ofTheCluster
                     ? start
                     : Objects.requireNonNull(startsByTime.get(outcome.source().asOfMillis()));

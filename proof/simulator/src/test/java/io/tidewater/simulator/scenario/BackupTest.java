@@ -162,6 +162,39 @@ class BackupTest {
     }
 
     @Test
+    void aSlowRunDoesNotTakeASupersededOneForTheLastBackupAndDeleteTheFilesOfThat() {
+        try (var story = new Story()) {
+            story.write(3);
+            story.checkpoint();
+            var backups = Backups.calm(story.cluster);
+            story.await(backups.backUp(new Host(story.world, "first")));
+            var superseded = new Host(story.world, "superseded");
+            var readsCluster = story.hold(sentBy(superseded, "shards/"));
+            CompletableFuture<?> finishesInAHole = backups.backUp(superseded);
+            story.untilHit(readsCluster);
+            var slow = new Host(story.world, "slow");
+            var readsRuns =
+                    backups.vault().when(sentBy(slow, "runs/000000000004").and(request -> !request.puts()), Fate.HELD);
+            CompletableFuture<?> misled = backups.backUp(slow);
+            story.untilHit(readsRuns);
+            story.await(backups.backUp(new Host(story.world, "last")));
+            story.await(story.client.drop(ORDERS));
+
+            readsCluster.lift();
+            story.until(finishesInAHole::isDone);
+            assertThat(backups.vault().objects()).containsKey("runs/000000000004");
+            readsRuns.lift();
+            story.until(misled::isDone);
+
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(3);
+        }
+    }
+
+    private static Predicate<StoreRequest> sentBy(Host host, String prefix) {
+        return request -> request.sender().equals(host) && request.key().startsWith(prefix);
+    }
+
+    @Test
     void aRunThatWakesAfterALaterOneHasFinishedDoesNotReplaceIt() {
         try (var story = new Story()) {
             story.write(1);
