@@ -157,11 +157,11 @@ public final class RestoreAuditor {
     /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */
     private void checkStream(@Nullable StreamState stream, List<Batch> sent, BitSet held, long began) {
         // A loss stops a stream whose offset no longer fits, or forgets it and stops a stand-in.
-        if ((stream == null || stream.epoch() == Long.MAX_VALUE)
+        TableName table = sent.getFirst().session.table;
+        boolean isStopped = stream == null ? ledger.losses().wasShutSince(table, 0) : stream.epoch() == Long.MAX_VALUE;
+        if (isStopped
                 && !ledger.losses()
-                        .isSound(
-                                sent.getFirst().session.table,
-                                sent.getFirst().session.opened.name())) {
+                        .isSound(table, sent.getFirst().session.opened.name())) {
             world.coverage().count("a stopped stream was restored");
             return;
         }
