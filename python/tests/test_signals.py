@@ -2,7 +2,9 @@
 
 import itertools
 import sys
+import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
 from types import FrameType
@@ -64,6 +66,20 @@ def test_flush_waits_for_every_batch_after_an_interrupted_append(tw: Client, tab
             assert stream.flush() == later.result(10) == stream.next_offset, line
 
     assert line > 10 and tw.scan(table).count() == stream.next_offset
+
+
+def test_a_future_is_done_when_flush_returns_however_late_the_clients_thread_is(
+    tw: Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def set_late(future: Future[int], offset: int) -> None:
+        time.sleep(0.2)
+        Future.set_result(future, offset)
+
+    monkeypatch.setattr("tidewater._outbox._Acknowledgement.set_result", set_late)
+    with tw.stream(table, "job") as stream:
+        acknowledged = stream.append([{"id": 1}])
+
+        assert stream.flush() == acknowledged.result(timeout=0)
 
 
 def test_a_handler_may_append_and_flush_in_the_middle_of_an_append(tw: Client, table: str) -> None:

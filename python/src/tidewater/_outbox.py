@@ -88,6 +88,8 @@ class Outbox:
         self._sent = self._settled = self._recent = _Place(0, pipeline.opened["next_offset"], 0)
         self._stored_offset, self._stored_batches = self._settled.offset, 0
         self._waiters: deque[SimpleQueue[None] | asyncio.Queue[None]] = deque()
+        # Its batch counts as settled a moment before it is done.
+        self._completing: Future[int] | None = None
         self._failure: TidewaterError | None = None
         self._told = self._interrupted = self._abandoned = False
         # Its failure is that of an append after the client had closed, which lost no batch.
@@ -192,6 +194,7 @@ class Outbox:
         else:
             self._stored_offset, self._stored_batches = outcome, place.batches
             self.cursor = self.cursor if cursor is None else cursor
+        self._completing = future
         if place.batches > self._settled.batches:
             self._settled = place
         for _ in range(len(self._waiters)):
@@ -203,6 +206,7 @@ class Outbox:
             else:
                 future.set_result(outcome)
         finally:
+            self._completing = None
             Outbox._owed.pop(place, None)
 
     def flush(self, patience: float | None = None) -> int:
@@ -213,6 +217,10 @@ class Outbox:
                 self._stop(f"no batch of {self.name} was acknowledged for {patience:g} s")
                 break
         self._raise_failure()
+        if (future := self._completing) is not None and not future.done():
+            self.loop.check_may_wait()
+            # It may be a later batch's, whose failure this does not tell the job.
+            Future.exception(future)
         return last.offset
 
     def mark(self) -> int | None:
