@@ -5,6 +5,7 @@ from typing import Any
 from uuid import uuid4
 
 import pandas
+import polars
 import pyarrow as pa
 import pytest
 
@@ -55,3 +56,15 @@ def test_an_unnamed_index_in_an_arrow_table_is_no_column(tw: Client) -> None:
     rows = pa.table(pandas.DataFrame({"id": [1, 2, 3]}, index=[5, 1, 9]))
 
     assert through_its_own_table(tw, rows) == {"id": [1, 2, 3]}
+
+
+def test_a_time_keeps_its_seconds_beside_one_that_is_set_aside(tw: Client) -> None:
+    """Monrovia's offset had seconds then."""
+    table = tw.create_table(f"ordinary.t{uuid4().hex}", {"id": pa.int64(), "at": pa.timestamp("us", "UTC")}).name
+    seconds = -1_262_304_000
+    times = polars.Series("at", [seconds * 10**9, 1]).cast(polars.Datetime("ns", "Africa/Monrovia"))
+
+    with tw.stream(table, "job", on_rejected=lambda *_: None) as stream:
+        stream.append(polars.DataFrame([polars.Series("id", [1, 2], polars.Int128), times]))
+
+    assert tw.scan(table).to_arrow()["at"].cast(pa.int64()).to_pylist() == [seconds * 10**6]

@@ -161,8 +161,14 @@ def dicts_of_polars(frame: Any) -> list[dict[str, Any]]:
     for series in frame:
         coarse = _in_microseconds(series.dtype)
         loses_digits = coarse != series.dtype and not series.cast(coarse).cast(series.dtype).equals(series)
-        columns.append(series.cast(_with_times_as(series.dtype, lambda _: str)) if loses_digits else series)
+        columns.append(_with_times_as_text(series) if loses_digits else series)
     return list(type(frame)(columns).to_dicts())
+
+
+def _with_times_as_text(series: Any) -> Any:
+    """In UTC, since Polars prints no seconds of an offset."""
+    in_utc = _with_times_as(series.dtype, lambda time: type(time)("ns", time.time_zone and "UTC"))
+    return series.cast(in_utc).cast(_with_times_as(series.dtype, lambda _: str))
 
 
 def _in_microseconds(polars_type: Any) -> Any:
