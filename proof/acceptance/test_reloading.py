@@ -253,6 +253,23 @@ def test_a_chain_with_an_expired_authority_is_not_taken_up(secured: Secured) -> 
     secured.await_refusal("expired at 2001-02-03")
 
 
+def test_an_earlier_tokens_file_without_a_last_newline_is_taken_again(secured: Secured) -> None:
+    tokens = secured.folder / "tokens-file"
+    first = tokens.read_text().rstrip()
+    other = "another-token-of-some-length"
+
+    def put_in_place(text: str, reloads: int) -> None:
+        (secured.folder / "next").write_text(text)
+        (secured.folder / "next").rename(tokens)
+        wait_until(lambda: len(re.findall("Reloaded|within a token", secured.log())) >= reloads, "the node to judge it")
+
+    put_in_place(first.replace(OLD, other), 1)
+    put_in_place(first, 2)
+
+    with secured.client(other) as revoked, secured.client(OLD) as restored:
+        assert (is_refused(revoked), is_refused(restored)) == (True, False)
+
+
 def test_a_tokens_file_that_stops_twice_admits_no_part_of_a_token(secured: Secured) -> None:
     tokens = secured.folder / "tokens-file"
     whole = tokens.read_text()

@@ -4,7 +4,6 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 
 | part | lead | evidence |
 | --- | --- | --- |
-| posts | A late copy is judged before a large post's pack is uploaded. If its owner then freezes for five minutes, it may be stored again | read |
 | placement | A node whose log writes took 0.6 s kept its shards for over 40 s | seen, before and after the fixes to placement |
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
 | repair | After `restore --yes`, a scan since a position had three rows more than its model. A lost delete may explain them | seen once |

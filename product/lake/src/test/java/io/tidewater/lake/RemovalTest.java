@@ -363,6 +363,32 @@ class RemovalTest {
     }
 
     @Test
+    void theFilterOfATablesFirstCommitGoesToo() {
+        replace("amount = 987654321", Removal.of(Filter.parse("amount = 987654321", table.schema())), 4);
+
+        table.advance(Duration.ofDays(1));
+        table.finish(table.startRewrite());
+
+        assertThat(new String(table.store.objects.get(table.base.metadataKey()), UTF_8))
+                .doesNotContain("987654321");
+    }
+
+    @Test
+    void aFilterDoesNotGoWithAnEarlierDeletesPurge() {
+        table.append(rows(10));
+        assertThat(table.delete("amount = 3")).isPositive();
+        table.advance(Duration.ofHours(6));
+        replace("amount = 987654321", Removal.of(Filter.parse("amount = 987654321", table.schema())), 4);
+
+        table.advance(Duration.ofHours(3));
+        table.finish(table.startRewrite());
+
+        assertThat(Replacements.in(table.stock().table.properties()).newest())
+                .extracting(Replacements.Entry::where)
+                .containsExactly("amount = 987654321");
+    }
+
+    @Test
     void aFilterOfDatesAndTimesOutlivesAPurge() {
         String day = "day2 = '2027-01-09' or at between '2027-01-09' and '2027-01-09 06:00'";
         var replacements = Replacements.in(Map.of())

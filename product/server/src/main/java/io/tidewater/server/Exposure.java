@@ -115,7 +115,7 @@ final class Exposure {
         settings.find(Options.TOKENS_FILE)
                 .ifPresent(file -> follow(watch, List.of(file), (before, texts) -> {
                     earlierWords.addAll(Tokens.wordsOf(before.getFirst()));
-                    Tokens.requireWhole(file, texts.getFirst(), before.getFirst(), earlierWords);
+                    Tokens.requireWhole(file, texts.getFirst(), earlierWords);
                     Tokens next = Tokens.parse(file, texts.getFirst());
                     // First, or a new token's request could be admitted and then cut.
                     connections.keepOnly(next.grants());

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Says how long each post's key is kept, and logs the records that forget keys. It goes by the store's clock, so that a node whose
@@ -30,6 +31,9 @@ final class KeyExpirer {
 
     private static final int MARGIN_DIVISOR = 5;
 
+    /** A key outlives its time by this fraction, for a repeat that came in time and is still on its way. */
+    private static final int GRACE_DIVISOR = 12;
+
     /** Twice what a node lets its own clock add to a post's date. */
     private static final Duration FURTHEST_AHEAD = Duration.ofHours(2);
 
@@ -39,10 +43,14 @@ final class KeyExpirer {
     private final long beganNanos;
     private boolean running;
 
+    /** No key has been forgotten, by any owner, that was to be kept for longer than this. */
+    private long forgottenThroughMillis;
+
     KeyExpirer(ShardContext context) {
         this.context = context;
         this.beganNanos = context.env().loop().nanoTime();
         this.clock = new WaryClock(this::toldTime, context.env().loop()::nanoTime, longestKept());
+        this.forgottenThroughMillis = clock.now().earliestMillis();
         context.manifest().tablets().forEach(this::watch);
     }
 
@@ -56,14 +64,29 @@ final class KeyExpirer {
         long step = Math.ceilDiv(keptMillis, STEPS);
         return sent.asPost(
                 key == null ? "#" + sent.sequence() + " " + sent.stream() : nameOf(key),
-                Math.ceilDiv(from + keptMillis, step) * step);
+                Math.ceilDiv(from + keptMillis + (key == null ? 0 : graceMillis()), step) * step);
     }
 
-    /** Whether an earlier copy of this post may have been forgotten. A node that freezes sends its copy on waking. */
-    boolean isTooOld(LogRecord.Append sent) {
+    /**
+     * Tells, from now on, whether an earlier copy of this post may have been forgotten. A node that freezes sends its copy on
+     * waking. An answer holds only for a record that is logged at once.
+     */
+    BooleanSupplier latenessOf(LogRecord.Append sent) {
         long kept = keptMillis(sent);
         long oldest = kept - Math.min(MARGIN.toMillis(), kept / MARGIN_DIVISOR);
-        return sent.offset() != 0 && clock.now().earliestMillis() - sent.offset() > oldest;
+        long arrived = clock.now().latestMillis();
+        long dated = sent.offset() == 0 ? arrived : sent.offset();
+        // Without the store's time, the sender's date may be far from this node's.
+        long received = storeTime().isPresent() ? Math.min(dated, arrived) : arrived;
+        return () -> {
+            long now = clock.now().earliestMillis();
+            return now - dated > oldest
+                    || (sent.cursor() != null && received + graceMillis() <= Math.min(now, forgottenThroughMillis));
+        };
+    }
+
+    private long graceMillis() {
+        return context.settings().keyRetention().toMillis() / GRACE_DIVISOR;
     }
 
     private long keptMillis(LogRecord.Append sent) {
@@ -90,8 +113,13 @@ final class KeyExpirer {
             return Futures.done();
         }
         long now = clock.now().earliestMillis();
-        return Futures.allOf(tablets.stream()
+        List<Tablet> due = tablets.stream()
                 .filter(tablet -> tablet.keys().anyExpiredAt(now))
+                .toList();
+        if (!due.isEmpty()) {
+            forgottenThroughMillis = Math.max(forgottenThroughMillis, now);
+        }
+        return Futures.allOf(due.stream()
                 .map(tablet -> context.log().submit(new LogRecord.ForgetKeys(tablet.ref(), now), ShardLog.Pace.GATHER))
                 .toArray(CompletableFuture[]::new));
     }

@@ -34,6 +34,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -316,10 +317,10 @@ final class StreamCalls {
             reply.succeed(Reply.Failure.of(ErrorCode.BAD_REQUEST, "that key does not belong to " + tablet));
             return;
         }
-        if (posted && keys.isTooOld(sent)) {
-            reply.succeed(Reply.Failure.of(
-                    ErrorCode.COMMIT_FORGOTTEN,
-                    "this post was held up for so long that its table no longer knows whether it was stored"));
+        Supplier<Optional<Outcome>> lateness = posted ? latenessOf(sent) : Optional::empty;
+        Optional<Outcome> late = lateness.get();
+        if (late.isPresent()) {
+            reply.succeed(Replies.of(late.get()));
             return;
         }
         LogRecord.Append record = posted
@@ -327,7 +328,7 @@ final class StreamCalls {
                 : sent.commit()
                         ? countedIfAllowed(sent)
                         : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
-        batches.submit(record, tablet, new Completion<>() {
+        batches.submit(record, tablet, lateness, new Completion<>() {
             @Override
             public void succeed(Outcome outcome) {
                 if (outcome instanceof Outcome.Done) {
@@ -345,6 +346,15 @@ final class StreamCalls {
                 reply.fail(why);
             }
         });
+    }
+
+    private Supplier<Optional<Outcome>> latenessOf(LogRecord.Append post) {
+        BooleanSupplier isLate = keys.latenessOf(post);
+        return () -> isLate.getAsBoolean()
+                ? Optional.of(new Outcome.Refused(
+                        ErrorCode.COMMIT_FORGOTTEN,
+                        "this post was held up for so long that its table no longer knows whether it was stored"))
+                : Optional.empty();
     }
 
     private LogRecord.Append countedIfAllowed(LogRecord.Append commit) {

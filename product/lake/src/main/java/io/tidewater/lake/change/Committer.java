@@ -187,7 +187,7 @@ public final class Committer {
                                     .listedIn(old));
                             if (Replacements.mayNameSomebody(replaces.where())) {
                                 // The filter goes with a purge, even if it found no row.
-                                commit.changeProperties(old -> history.purgingBefore(sequence - 1, old, nowMillis));
+                                commit.changeProperties(old -> history.purgingBefore(sequence, old, nowMillis));
                             }
                             if (commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE) {
                                 return commit.finish(true);

@@ -157,12 +157,11 @@ public final class History {
                         executor);
     }
 
-    /** A replacement's own snapshot is the one after that in which its rows went. */
     private static Map<String, String> withoutFilters(long purgedAt, Map<String, String> properties) {
         if (purgedAt == 0) {
             return properties;
         }
-        Replacements left = Replacements.in(properties).purgedThrough(purgedAt + 1);
+        Replacements left = Replacements.in(properties).purgedThrough(purgedAt);
         return left.newest().isEmpty() ? properties : left.listedIn(properties);
     }
 

@@ -52,10 +52,10 @@ public final class Tokens {
     }
 
     /** Refuses a text whose writer seems to have stopped within one of the {@code words} of earlier texts. */
-    public static void requireWhole(Path file, String text, String before, Set<String> words) {
+    public static void requireWhole(Path file, String text, Set<String> words) {
         String last = wordsOf(text).getLast();
         if (TOKEN.matcher(last).matches()
-                && !wordsOf(before).contains(last)
+                && !words.contains(last)
                 && words.stream().anyMatch(word -> word.startsWith(last))) {
             throw invalid(file + " ends within a token: finish it, or end its last line");
         }

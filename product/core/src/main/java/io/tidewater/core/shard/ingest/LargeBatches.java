@@ -20,8 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Keeps large batches out of the log, where every other table's appends and seals would wait behind them. Each goes up
@@ -57,20 +59,29 @@ public final class LargeBatches {
         this.leastBytes = Math.min(LEAST_BYTES, context.settings().mergeBytes() / 2);
     }
 
-    /** Tells the append's outcome once it is stored, in the log or beside it. */
-    public void submit(LogRecord.Append append, Tablet tablet, Completion<Outcome> outcome) {
+    /**
+     * Tells the append's outcome once it is stored, in the log or beside it.
+     *
+     * @param obstacle asked just before the record is logged, if it has had to wait
+     */
+    public void submit(
+            LogRecord.Append append, Tablet tablet, Supplier<Optional<Outcome>> obstacle, Completion<Outcome> outcome) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
         // A job waits for its commit, as it does for a seal.
         ShardLog.Pace pace = append.commit() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
         if (large || (!turns.isEmpty() && turns.containsKey(new StreamKey(tablet.ref(), append.stream())))) {
-            outcome.follow(submitInTurn(append, tablet, pace, large));
+            outcome.follow(submitInTurn(append, tablet, obstacle, pace, large));
         } else {
             context.log().submit(append, pace, outcome);
         }
     }
 
     private CompletableFuture<Outcome> submitInTurn(
-            LogRecord.Append append, Tablet tablet, ShardLog.Pace pace, boolean large) {
+            LogRecord.Append append,
+            Tablet tablet,
+            Supplier<Optional<Outcome>> obstacle,
+            ShardLog.Pace pace,
+            boolean large) {
         var key = new StreamKey(tablet.ref(), append.stream());
         CompletableFuture<Void> submitted = Futures.pending();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
@@ -78,7 +89,9 @@ public final class LargeBatches {
         // Not at once, or a long queue behind one batch would nest as deep as it is long.
         Runnable endTurn = () -> context.env().loop().execute(() -> submitted.complete(null));
         Function<LogRecord, CompletableFuture<Outcome>> log = record -> turn.thenCompose(_ -> {
-            CompletableFuture<Outcome> outcome = context.log().submit(record, pace);
+            CompletableFuture<Outcome> outcome = obstacle.get()
+                    .map(Futures::completed)
+                    .orElseGet(() -> context.log().submit(record, pace));
             endTurn.run();
             return outcome;
         });
