@@ -53,3 +53,8 @@ Independent model-run tests and readings of the code left these suspicions. This
 | Dropping tables of 0.1.0 leaves files behind | Did not reproduce. A real 0.1.0 node made seven tables: empty, unmerged, altered, of two tablets, of 130 commits, and one that it dropped just before it was killed. After the upgrade and the other six drops, nothing was left under `objects/`. A damaged table's older files do stay, by rule R12 | `Intents.withFolders` |
 | A writer that outlives a restore which undid a schema change gets `bad_rows` or `bad_request`, not `stream_fenced` | Real, and left. The rows are refused either way | |
 | `verify` and the simulator's auditor ignore log position 0 | True, and no replay reads it. Both now require a trial's zeros there | `DamageTest.positionZeroMayHoldOnlyATrial`, `AuditorTest` |
+| A dropped table's copies are not checked for damage | Real, fixed | [Dropped tables](../../bugs/repair/dropped-tables-copies-went-unchecked.md) |
+| `bucket add` takes a prefix that holds a backup | True, and left. The backup still restores, and later runs say why they need another prefix. Refusing every prefix that holds other objects would turn away good buckets | the test that saw it |
+| A repeated HTTP replacement leaves a replaced row in a staged part | Not run again. It was seen in an upgrade, and below level 4 a repeat does stage its part again, which is a known issue. The manual says that copies remain in uncommitted parts | by reading |
+| `bucket-moved` while a bucket is down | Real, fixed | [A missed move](../../bugs/control/a-move-that-a-bucket-missed.md) |
+| A second process at a live node's address switches off the check for copies | Real, fixed but for the first 50 beats | [A second process](../../bugs/control/a-second-process-hid-a-copy.md) |

@@ -8,6 +8,3 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
 | repair | After `restore --yes`, a scan since a position had three rows more than its model. A lost delete may explain them | seen once |
 | repair | Copying `identity` to a lost `cluster` puts an upgraded cluster at level 3 for a minute | read |
-| backup | `bucket add` accepts a prefix that holds a backup, and later backups there are refused | seen |
-| backup | A dropped table's copies are not checked for damage | read |
-| erasure | A replaced row stayed in a part that a repeated HTTP replacement had probably staged | seen once |
