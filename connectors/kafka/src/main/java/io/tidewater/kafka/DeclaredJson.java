@@ -1,18 +1,22 @@
 package io.tidewater.kafka;
 
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.ValueText;
+import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Guards against what Kafka's converter does to JSON with a schema. It wraps and cuts numbers to their declared types, reads a
- * value of another kind as zero, false or null, and replaces a null by its field's default.
+ * value of another kind as zero, false or null, drops the sign of a zero, and replaces a null by its field's default.
  */
 final class DeclaredJson {
     /** What becomes of a null whose field has a default. */
@@ -26,11 +30,13 @@ final class DeclaredJson {
 
     private final Nulls nulls;
 
-    /** In the record's bytes, some field that has a default is null. */
+    /** In the record's bytes, some field that has a default is null, and should stay so. */
     private boolean hasNull;
 
     /** There, some field has its default, or is left out. */
     private boolean hasDefault;
+
+    private boolean hasNegativeZero;
 
     private DeclaredJson(Nulls nulls) {
         this.nulls = nulls;
@@ -40,8 +46,8 @@ final class DeclaredJson {
     static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, Nulls nulls) {
         var json = new DeclaredJson(nulls);
         json.check(envelope.get("schema"), envelope.get("payload"));
-        return json.hasNull && nulls != Nulls.AS_CHOSEN
-                ? json.withNulls(schema, values, envelope.get("payload"))
+        return json.hasNull || json.hasNegativeZero
+                ? json.restoreMembers(schema, values, envelope.get("payload"))
                 : values;
     }
 
@@ -50,12 +56,15 @@ final class DeclaredJson {
             return;
         }
         if (value == null) {
-            hasNull |= schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"));
+            hasNull |= nulls != Nulls.AS_CHOSEN
+                    && schema.get("default") != null
+                    && Boolean.TRUE.equals(schema.get("optional"));
             return;
         }
         hasDefault |= value.equals(schema.get("default"));
+        hasNegativeZero |= isNegativeZero(value);
         String type = String.valueOf(schema.get("type"));
-        if (!fits(type, value)) {
+        if (!fits(type, schema.get("name"), value)) {
             throw new BadRowException((value instanceof JsonNumber ? value : "the value") + " does not fit " + type
                     + ", which the record's schema declares");
         }
@@ -64,8 +73,12 @@ final class DeclaredJson {
         } else if (value instanceof Map<?, ?> entries) {
             entries.values().forEach(inner -> check(schema.get("values"), inner));
         } else if (value instanceof List<?> elements) {
+            var keys = new HashSet<@Nullable Object>();
             for (Object element : elements) {
                 if (type.equals("map") && element instanceof List<?> pair && pair.size() == 2) {
+                    if (!keys.add(pair.get(0))) {
+                        throw new BadRowException("a key appears twice in the map that the record's schema declares");
+                    }
                     check(schema.get("keys"), pair.get(0));
                     check(schema.get("values"), pair.get(1));
                 } else {
@@ -91,14 +104,16 @@ final class DeclaredJson {
         }
     }
 
-    private static boolean fits(String type, Object value) {
+    private static boolean fits(String type, @Nullable Object logicalName, Object value) {
         return switch (type) {
             case "int8" -> value instanceof JsonNumber number && is(number, number.byteValue());
             case "int16" -> value instanceof JsonNumber number && is(number, number.shortValue());
             case "int32" -> value instanceof JsonNumber number && is(number, number.intValue());
             case "int64" -> value instanceof JsonNumber number && is(number, number.longValue());
             case "float" -> value instanceof JsonNumber number && Float.isFinite(number.floatValue());
-            case "double" -> value instanceof JsonNumber number && Double.isFinite(number.doubleValue());
+            case "double" -> value instanceof JsonNumber number && isDouble(number);
+            case "bytes" ->
+                value instanceof String || (value instanceof JsonNumber && Decimal.LOGICAL_NAME.equals(logicalName));
             case "boolean" -> value instanceof Boolean;
             case "string" -> value instanceof String;
             case "array" -> value instanceof List;
@@ -106,7 +121,7 @@ final class DeclaredJson {
         };
     }
 
-    private Map<?, ?> withNulls(Schema schema, Map<?, ?> members, @Nullable Object original) {
+    private Map<?, ?> restoreMembers(Schema schema, Map<?, ?> members, @Nullable Object original) {
         Map<?, ?> originals = original instanceof Map<?, ?> map ? map : new LinkedHashMap<>();
         var restored = new LinkedHashMap<@Nullable Object, @Nullable Object>();
         members.forEach((name, value) -> {
@@ -114,7 +129,7 @@ final class DeclaredJson {
                     ? schema.field((String) name).schema()
                     : schema.valueSchema();
             try {
-                restored.put(name, orNull(own, value, originals.containsKey(name), originals.get(name)));
+                restored.put(name, restoreValue(own, value, originals.containsKey(name), originals.get(name)));
             } catch (BadRowException bad) {
                 throw bad.within(String.valueOf(name));
             }
@@ -122,8 +137,10 @@ final class DeclaredJson {
         return restored;
     }
 
-    private @Nullable Object orNull(Schema schema, @Nullable Object value, boolean found, @Nullable Object original) {
-        if (value != null
+    private @Nullable Object restoreValue(
+            Schema schema, @Nullable Object value, boolean found, @Nullable Object original) {
+        if (hasNull
+                && value != null
                 && schema.isOptional()
                 && Objects.deepEquals(value, ConnectTypes.valueOf(schema, schema.defaultValue()))) {
             if (!found && !(nulls == Nulls.KEPT && hasDefault)) {
@@ -131,19 +148,39 @@ final class DeclaredJson {
                         "this default may stand for a null. In the connector, name value.converter and set "
                                 + SinkSettings.REPLACE_NULL + " to false");
             }
-            return found && original == null ? null : value;
+            if (original == null) {
+                return found ? null : value;
+            }
+        }
+        if (isNegativeZero(original) && (Objects.equals(value, 0.0) || Objects.equals(value, 0f))) {
+            return value instanceof Float ? (Object) (-0f) : (Object) (-0.0);
         } else if (value instanceof Map<?, ?> members) {
-            return withNulls(schema, members, original);
+            return restoreMembers(schema, members, original);
         } else if (value instanceof List<?> elements) {
             List<?> originals = original instanceof List<?> list ? list : List.of();
             var restored = new ArrayList<@Nullable Object>();
             for (int i = 0; i < elements.size(); i++) {
                 boolean has = i < originals.size();
-                restored.add(orNull(schema.valueSchema(), elements.get(i), has, has ? originals.get(i) : null));
+                restored.add(restoreValue(schema.valueSchema(), elements.get(i), has, has ? originals.get(i) : null));
             }
             return restored;
         }
         return value;
+    }
+
+    private static boolean isNegativeZero(@Nullable Object value) {
+        return value instanceof JsonNumber number
+                && number.exact().signum() == 0
+                && number.toString().startsWith("-");
+    }
+
+    private static boolean isDouble(JsonNumber number) {
+        try {
+            return Double.isFinite(number.doubleValue())
+                    && ValueText.parse(Type.DOUBLE, number.toString()) instanceof Double;
+        } catch (BadRowException rounded) {
+            return false;
+        }
     }
 
     private static boolean is(JsonNumber number, long read) {

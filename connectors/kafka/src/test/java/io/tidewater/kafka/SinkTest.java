@@ -346,6 +346,56 @@ class SinkTest {
         }
     }
 
+    /** Whatever the table has once had is there again when a task runs on after a restore. The next test has the exception. */
+    @ParameterizedTest
+    @MethodSource("io.tidewater.kafka.ConnectLoopTest#seeds")
+    void aRestoreAmongResetsLosesNoRowInSilence(int seed) {
+        var random = new SplittableRandom(seed);
+        topic.writeIds(0, 1);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        for (int round = 0; round < 25; round++) {
+            topic.refused.removeIf(_ -> random.nextInt(3) == 0);
+            topic.refused.add(topic.end + random.nextInt(3));
+            topic.writeIds(topic.end, topic.end + 4);
+            if (random.nextInt(3) == 0) {
+                topic.setOffset(random.nextLong(topic.committed + 1));
+            }
+            worker().pollBefore(random.nextLong(2 * topic.end)).commit();
+            if (random.nextInt(3) == 0) {
+                restore = node.backUp(table);
+            } else if (random.nextBoolean() && topic.note.contains(Ledger.keyOf(table))) {
+                var had = new ArrayList<>(ids(table));
+                restore.run();
+                topic.writeIds(topic.end, topic.end + 1);
+                Throwable stop = catchThrowable(worker()::catchUp);
+                if (stop != null) {
+                    assertThat(stop).hasMessageContaining("Reset the connector's offsets");
+                    topic.resetOffset();
+                    worker().catchUp();
+                }
+                had.removeAll(topic.refused);
+                assertThat(ids(table)).doesNotHaveDuplicates().containsAll(had);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N615: nothing says which came first", withExceptions = MultipleFailuresError.class)
+    void anOffsetThatWasSetBeforeARestoreAcceptsNoLoss() {
+        topic.writeIds(0, 1);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.writeIds(1, 2);
+        worker().catchUp();
+        topic.setOffset(2);
+        restore.run();
+        topic.writeIds(2, 3);
+
+        assertSoftly(
+                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
+    }
+
     @Test
     void aGapWhoseOffsetAnUncleanElectionReusesDoublesNothing() {
         topic.writeIds(0, 1);
@@ -398,6 +448,10 @@ class SinkTest {
             'type': 'int64'                                  | 1          | 18446744073709551617
             'type': 'int64'                                  | 1          | '12'
             'type': 'float'                                  | 1          | 1e39
+            'type': 'double'                                 | 12345678901234567000 | 9007199254740993
+            'type': 'bytes', 'optional': true                | 'aGk='     | [104, 105]
+            'type': 'bytes', 'optional': true                | ''         | 1
+            'type': 'map', 'keys': {'type': 'int8'}, 'values': {'type': 'int8'} | [[1, 1], [2, 1]] | [[1, 1], [1, 2]]
             'type': 'boolean'                                | true       | 1
             'type': 'string', 'optional': true               | '1'        | 1
             'type': 'array', 'items': {'type': 'int8'}       | [127]      | [1, 128]
@@ -411,6 +465,19 @@ class SinkTest {
                 .asString()
                 .contains("column \"v\"", "declares");
         assertThat(ids(table)).isEqualTo(upTo(1));
+    }
+
+    @Test
+    void aDeclaredZeroKeepsItsSignAndADecimalMayBeANumber() {
+        String decimal = "'name': '" + Decimal.LOGICAL_NAME + "', 'parameters': {'scale': '1'}";
+        writeDeclared(
+                "{'field': 'd', 'type': 'double'}, {'field': 'f', 'type': 'array', 'items': {'type': 'float'}},"
+                        + " {'field': 'n', 'type': 'bytes', " + decimal + "}",
+                "'id': 0, 'd': -0.0, 'f': [0.0, -0.0], 'n': 1.5");
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().row(0).values()).hasToString("[0, -0.0, [0.0, -0.0], 1.5]");
     }
 
     @Test
