@@ -1,13 +1,14 @@
-# The Kafka sink reads three things from the worker's private fields
+# The Kafka sink reads four things from the worker's private fields
 
-**The problem.** Three bugs had one cause: Connect knows the answer, and its API does not tell a sink. Each guess from the records was wrong for some input.
+**The problem.** Four bugs had one cause: Connect knows the answer, and its API does not tell a sink. Each guess from the records was wrong for some input.
 
 | what | for |
 | --- | --- |
 | The id by which the consumer fetches a topic | [K102](../../bugs/clients/k102-kafka-old-topic-id.md) |
+| The consumer's `auto.offset.reset` | [N567](../../bugs/clients/n567-kafka-latest-after-retention.md) |
 | Whether the converter replaces nulls | [N502](../../bugs/clients/n502-kafka-good-defaults-refused.md) |
 | Each record that a converter or a transform refuses, through one more error reporter | [N504](../../bugs/clients/n504-kafka-dead-letters-of-transforms.md) |
 
-**Chosen.** `ConnectInternals` finds them by reflection. `test_kafka.py` checks all three on Connect 4.4, and `ConnectLoopTest` the last on 3.9.
+**Chosen.** `ConnectInternals` finds them by reflection. `test_kafka.py` checks the id, the converter and the refusals on Connect 4.4, and `ConnectLoopTest` the last on 3.9.
 
-**Cost.** Another release may rename a field. The sink then goes on as it did before: it trusts the brokers' ids, refuses a doubtful default, and notes no gap. It warns of the first and the last.
+**Cost.** Another release may rename a field. The sink then goes on as it did before: it trusts the brokers' ids, watches for jumps, refuses a doubtful default, and notes no gap. It warns of the first and the last.

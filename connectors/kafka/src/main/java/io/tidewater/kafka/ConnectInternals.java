@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
@@ -23,10 +24,14 @@ final class ConnectInternals implements Host {
 
     private final @Nullable Object task;
     private final @Nullable Metadata metadata;
+    private final String resetStrategy;
 
     ConnectInternals(SinkTaskContext context) {
         task = follow(context, "sinkTask");
-        metadata = follow(context, "consumer", "delegate", "metadata") instanceof Metadata found ? found : null;
+        Object consumer = follow(context, "consumer", "delegate");
+        resetStrategy = String.valueOf(follow(consumer, "subscriptions", "defaultResetStrategy"))
+                .toLowerCase(Locale.ROOT);
+        metadata = follow(consumer, "metadata") instanceof Metadata found ? found : null;
         if (metadata == null) {
             LOG.warn("This release of Connect hides its topics' ids, so the sink has to trust each broker's");
         }
@@ -35,6 +40,11 @@ final class ConnectInternals implements Host {
     @Override
     public Optional<Uuid> fetchedId(String topic) {
         return Optional.ofNullable(metadata).map(own -> own.topicIds().get(topic));
+    }
+
+    @Override
+    public boolean maySkipAhead() {
+        return !resetStrategy.contains("earliest") && !resetStrategy.contains("none");
     }
 
     @Override

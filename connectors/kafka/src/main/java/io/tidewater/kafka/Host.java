@@ -10,6 +10,9 @@ interface Host {
     /** The id by which the consumer fetches a topic's records. Brokers that lag may give the admin client another. */
     Optional<Uuid> fetchedId(String topic);
 
+    /** Whether the consumer may pass records that Kafka still has, once retention has overtaken it. */
+    boolean maySkipAhead();
+
     /** Whether the converter is known to leave a null as it is, though its field has a default. */
     boolean keepsNulls();
 

@@ -57,6 +57,9 @@ final class PartitionFeed {
     /** Every record before it has been taken. */
     private Place next;
 
+    /** The consumer has passed no record before it that Kafka still had. */
+    private long fetched;
+
     private @Nullable Place firstUnsent;
     private long unsentBytes;
 
@@ -93,6 +96,14 @@ final class PartitionFeed {
         return seek;
     }
 
+    long fetched() {
+        return fetched;
+    }
+
+    void fetchedUpTo(long offset) {
+        fetched = Math.max(fetched, offset);
+    }
+
     /** Takes the seek one step on, if it is at this one. */
     void pass(Seek step) {
         if (seek == step) {
@@ -107,6 +118,9 @@ final class PartitionFeed {
         }
         // From here on, the consumer notices reused offsets itself.
         hadRecords |= !records.isEmpty();
+        if (!records.isEmpty()) {
+            fetchedUpTo(records.get(records.size() - 1).originalKafkaOffset() + 1);
+        }
         firstUnsent = Objects.requireNonNullElse(firstUnsent, next);
         intake.add(records.stream()
                 .dropWhile(record -> !Cursor.after(record).isAfter(next.last()))
@@ -151,6 +165,9 @@ final class PartitionFeed {
 
     /** Connect's offset also counts the records that a converter or a transform has dropped. */
     void consumedUpTo(long offset) {
+        if (seek == Seek.MADE) {
+            fetchedUpTo(offset);
+        }
         if (seek == Seek.MADE && intake.isEmpty() && offset > next.offset()) {
             next = new Place(offset, next.last());
         }

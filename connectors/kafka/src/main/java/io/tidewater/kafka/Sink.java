@@ -215,8 +215,10 @@ final class Sink implements AutoCloseable {
         for (TopicPartition partition : waiting) {
             Waits.answerIfAny(Objects.requireNonNull(earliestOffsets.get(partition)))
                     .ifPresent(earliest -> {
-                        context.offset(
-                                partition, feedOf(partition).bookmark().place().seekOffset(earliest));
+                        long offset = feedOf(partition).bookmark().place().seekOffset(earliest);
+                        offset = host.maySkipAhead() ? Math.max(offset, earliest) : offset;
+                        context.offset(partition, offset);
+                        feedOf(partition).fetchedUpTo(offset);
                         feedOf(partition).pass(Seek.NEEDED);
                     });
         }
@@ -239,6 +241,7 @@ final class Sink implements AutoCloseable {
         Map<TopicPartition, List<SinkRecord>> given = records.stream()
                 .collect(Collectors.groupingBy(
                         record -> new TopicPartition(record.originalTopic(), record.originalKafkaPartition())));
+        given.forEach((partition, own) -> lookBefore(partition, own.get(0).originalKafkaOffset()));
         for (TopicPartition partition : List.copyOf(feeds.keySet())) {
             on(partition, feed -> {
                 if (feed.seek() != Seek.MADE || !(given.containsKey(partition) || feed.holdsRecords())) {
@@ -263,6 +266,45 @@ final class Sink implements AutoCloseable {
             found.refused().forEach(bad -> deadLetters.report(bad.getKey(), bad.getValue()));
             feed.tookUpTo(found.last());
         }));
+    }
+
+    /** One missing offset, such as a transaction's marker, cannot hide both a deleted record and a skipped one. */
+    private void lookBefore(TopicPartition partition, long first) {
+        if (mayHaveSkipped(partition) && first > feedOf(partition).fetched() + 1) {
+            long earliest = fetchEarliest(partition);
+            if (earliest < first) {
+                followRetention(partition, earliest);
+            }
+        }
+    }
+
+    /** No record need follow a skip. Gives the partitions whose leaders have not answered. */
+    private Set<TopicPartition> lookAhead(List<TopicPartition> partitions) {
+        var unsure =
+                new HashSet<>(partitions.stream().filter(this::mayHaveSkipped).toList());
+        Map<TopicPartition, CompletableFuture<Long>> asked = unsure.isEmpty() ? Map.of() : topics.fetchEarliest(unsure);
+        Waits.awaitBriefly(asked.values());
+        asked.forEach((partition, answer) -> {
+            // A topic that was just deleted has no answer either.
+            if (answer.isDone() && !answer.isCompletedExceptionally() && unsure.remove(partition)) {
+                followRetention(partition, answer.join());
+            }
+        });
+        return unsure;
+    }
+
+    private boolean mayHaveSkipped(TopicPartition partition) {
+        return host.maySkipAhead()
+                && feeds.containsKey(partition)
+                && feedOf(partition).seek() == Seek.MADE;
+    }
+
+    private void followRetention(TopicPartition partition, long earliest) {
+        if (earliest > feedOf(partition).fetched()) {
+            send(List.of(partition));
+            on(partition, PartitionFeed::awaitStored);
+            readAgain(partition, feedOf(partition).bookmark(), "Kafka has deleted its offsets before " + earliest);
+        }
     }
 
     private Routed route(PartitionFeed feed, List<SinkRecord> records, SinkRecord last) {
@@ -322,6 +364,7 @@ final class Sink implements AutoCloseable {
         });
         List<TopicPartition> partitions;
         String clusterId;
+        Set<TopicPartition> unsure;
         try {
             // Otherwise the next owner of a partition that is read from its end would begin at a later end.
             place(firstPositions.keySet());
@@ -329,6 +372,7 @@ final class Sink implements AutoCloseable {
             clusterId = topics.clusterId();
             send(partitions);
             onEach(partitions, PartitionFeed::awaitStored);
+            unsure = lookAhead(partitions);
         } catch (RuntimeException e) {
             LOG.warn("No offsets are committed this time: {}", e.getMessage());
             failure = e instanceof RetriableException ? failure : e;
@@ -343,7 +387,9 @@ final class Sink implements AutoCloseable {
         consumed.forEach((partition, offset) -> {
             PartitionFeed feed = feeds.get(partition);
             if (feed != null) {
-                feed.consumedUpTo(offset.offset());
+                if (!unsure.contains(partition)) {
+                    feed.consumedUpTo(offset.offset());
+                }
                 safe.put(partition, feed.bookmark().toCommit(clusterId, offset.offset()));
             }
         });

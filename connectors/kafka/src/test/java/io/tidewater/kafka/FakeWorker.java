@@ -23,6 +23,7 @@ final class FakeWorker implements SinkTaskContext, Host {
 
     private final FakeTopic topic;
     private final boolean hasDeadLetters;
+    private final boolean latest;
     private final Sink sink;
     private ObjLongConsumer<TopicPartition> refusals;
     private long position;
@@ -32,7 +33,7 @@ final class FakeWorker implements SinkTaskContext, Host {
     FakeWorker(FakeTopic topic, Map<String, String> given) {
         this.topic = topic;
         hasDeadLetters = given.containsKey("errors.deadletterqueue.topic.name");
-        boolean latest = "latest".equals(given.get("consumer.override.auto.offset.reset"));
+        latest = "latest".equals(given.get("consumer.override.auto.offset.reset"));
         position = latest && topic.committed < 0 ? topic.end : Math.max(topic.start, topic.committed);
         var settings = new SinkSettings(given);
         sink = new Sink(
@@ -49,6 +50,7 @@ final class FakeWorker implements SinkTaskContext, Host {
     FakeWorker pollBefore(long end) {
         position = rewind == null ? position : rewind;
         rewind = null;
+        position = latest && position < topic.start ? topic.end : position;
         List<SinkRecord> records = List.copyOf(
                 topic.records.subMap(position, Math.max(position, end)).values());
         long last = records.isEmpty() ? position - 1 : records.getLast().kafkaOffset();
@@ -107,6 +109,11 @@ final class FakeWorker implements SinkTaskContext, Host {
     @Override
     public Optional<Uuid> fetchedId(String name) {
         return Optional.of(topic.id());
+    }
+
+    @Override
+    public boolean maySkipAhead() {
+        return latest;
     }
 
     @Override

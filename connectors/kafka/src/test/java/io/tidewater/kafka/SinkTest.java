@@ -287,6 +287,31 @@ class SinkTest {
         assertThat(ids(table)).isEqualTo(upTo(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a record", "a refused record", "nothing", "a restart"})
+    void aConsumerThatRetentionOvertakesSkipsNothingThatKafkaStillHas(String then) {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        FakeWorker worker = worker(latest);
+        topic.writeIds(0, 2);
+        worker.poll().poll();
+        topic.writeIds(2, 6);
+        if (then.equals("a restart")) {
+            worker.commit();
+        }
+        topic.expireBefore(4);
+        worker = (then.equals("a restart") ? worker(latest) : worker).poll();
+        if (then.endsWith("record")) {
+            topic.writeIds(6, 7);
+        }
+        if (then.contains("refused")) {
+            topic.refused.add(6L);
+        }
+
+        worker.catchUp();
+
+        assertThat(ids(table)).startsWith(0L, 1L, 4L, 5L).hasSize(then.equals("a record") ? 5 : 4);
+    }
+
     @Test
     void refillingOneTableUndoesNoSkipInAnother() {
         List.of("clicks", "busy").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
