@@ -7,6 +7,6 @@
 **Fix.** If the consumer's [own setting](../../decisions/clients/kafka-sink-looks-into-the-worker.md) lets it jump, or is unknown, the sink never seeks before the earliest offset.
 It asks for that offset again before a poll that follows a gap, and at each commit. If it has been overtaken, it stores what it holds and reads on from there.
 
-**Test.** The cases of `SinkTest.aConsumerThatRetentionOvertakesSkipsNothingThatKafkaStillHas`. The finder's script passes.
+**Test.** All four cases of `SinkTest.aConsumerThatRetentionOvertakesSkipsNothingThatKafkaStillHas` fail without it. The finder's script passes.
 
 **Cost.** Such a connector asks the leader once more for each commit, and for each poll that follows filtered or compacted records. Others pay nothing.
