@@ -7,7 +7,7 @@ import pandas
 import pyarrow as pa
 import pytest
 
-from tidewater import Client
+from tidewater import Client, TidewaterError
 
 NODES = 1
 
@@ -38,3 +38,31 @@ def test_so_does_each_named_level(tw: Client, dtype: Any) -> None:
 
 def test_it_yields_to_the_rows_own_values_and_needs_no_column(tw: Client, dtype: Any) -> None:
     assert stored(tw, {}, dtype, USERS.rename("Clicks")) == stored(tw, {}, dtype, USERS) == {"clicks": [1, 2]}
+
+
+def test_a_key_that_was_derived_from_a_column_is_left_out(tw: Client, dtype: Any) -> None:
+    months = pandas.period_range("2024-01", periods=2, freq="M", name="at")
+    bands = pandas.Index(pandas.cut([1, 3], [0, 1, 5]), name="at")
+    for index in (months, bands):
+        assert stored(tw, {}, dtype, index, gains=True) == {"clicks": [1, 2]}
+    for index in (months, bands, months.month):
+        assert stored(tw, {"at": "date32"}, dtype, index) == {"at": [None, None], "clicks": [1, 2]}
+
+
+def test_the_first_of_two_levels_of_one_name_counts(tw: Client, dtype: Any) -> None:
+    index = pandas.MultiIndex.from_arrays([USERS, USERS])
+    assert stored(tw, {"user": "int64"}, dtype, index) == {"user": [7, 8], "clicks": [1, 2]}
+
+
+def test_a_former_name_is_refused_only_if_its_column_would_be_null(tw: Client, dtype: Any) -> None:
+    table = tw.create_table(f"series.t{uuid4().hex}", {"user": "int64", "was": "int64"}).name
+    tw.rename_column(table, "user", "uid")
+    tw.rename_column(table, "was", "clicks")
+    rows = pandas.Series([{"clicks": 1}, {"clicks": 2}], USERS, dtype)
+
+    with tw.stream(table, "job") as stream:
+        with pytest.raises(TidewaterError, match="user"):
+            stream.append(rows)
+        stream.append(rows.rename_axis("was"))
+
+    assert tw.scan(table).count() == 2

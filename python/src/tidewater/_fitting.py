@@ -14,7 +14,7 @@ from decimal import Decimal
 from functools import cache, cached_property
 from itertools import chain
 from math import inf, isnan
-from typing import Any, Protocol, TypeAlias
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -89,6 +89,18 @@ def _type_of_series(series: Any) -> pa.DataType:
     return pa.string() if has_no_fields else arrow
 
 
+class _Level(NamedTuple):
+    """A level of a Series' index, and what its column is called now."""
+
+    name: str
+    column: str
+    values: Any
+
+    def is_among(self, names: Iterable[Any]) -> bool:
+        own = (self.name.strip().lower(), self.column.strip().lower())
+        return any(str(name).strip().lower() in own for name in names)
+
+
 class Writer(Protocol):
     """Whose rows are fitted. `fitter` is that of its newest schema, and `gains` whether its table gains columns."""
 
@@ -100,6 +112,8 @@ class Writer(Protocol):
     def gains_now(self) -> bool: ...
 
     def has_place_now(self, name: str) -> bool: ...
+
+    def column_for(self, name: str) -> str | None: ...
 
 
 class Fitter:
@@ -170,7 +184,7 @@ class Fitter:
         """
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
-        levels = {name: level for name, level in _frames.named_levels_of(rows).items() if self._has_place(name)}
+        levels = list(self._levels_to_keep(rows))
         if _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.
             rows = _with_levels(self._rows_in(rows), levels)
@@ -238,18 +252,27 @@ class Fitter:
                 raise TypeError("append takes rows, and this Series holds the cells of one row: give row.to_dict()")
         return items
 
-    def _structs_with_levels(self, series: Any, levels: dict[str, Any]) -> pa.Table | list[Any]:
+    def _structs_with_levels(self, series: Any, levels: list[_Level]) -> pa.Table | list[Any]:
         table = pa.table(series)
-        own = {name.strip().lower() for name in table.column_names}
-        for name, level in levels.items():
-            if name.strip().lower() not in own:
-                if (column := self._from_series(name, level)) is None:
+        for level in levels:
+            if not level.is_among(table.column_names):
+                if (column := self._from_series(level.name, level.values)) is None:
                     return _with_levels(_frames.objects_of(series), levels)
-                table = table.append_column(name, column)
+                table = table.append_column(level.name, column)
         return table
 
-    def _has_place(self, name: str) -> bool:
-        return self._has(name) or (self._writer is not None and self._writer.has_place_now(name.strip().lower()))
+    def _levels_to_keep(self, rows: Any) -> Iterator[_Level]:
+        """`groupby` names a key such as a month after the column that it came from, which takes no such value."""
+        for name, values in _frames.named_levels_of(rows).items():
+            if (field := _field_called(name, self.schema)) is not None:
+                if self._takes_any(field, values):
+                    yield _Level(name, field.name, values)
+            elif self._writer is not None and (column := self._writer.column_for(name.strip().lower())):
+                yield _Level(name, column, values)
+
+    def _takes_any(self, field: pa.Field, values: Any) -> bool:
+        some = [{field.name: value} for value in _frames.objects_of_pandas(values.dropna().iloc[:_DICTS_AT_A_TIME])]
+        return len(Fitter(pa.schema([field]), self._convert, lambda *_: None).fit(some)) > 0
 
     def _row_by_row(
         self, rows: list[dict[str, Any]], typed: dict[str, Any], rejected: dict[int, str], *, declared: bool = True
@@ -558,14 +581,14 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
     return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
 
 
-def _with_levels(rows: list[Any], levels: dict[str, Any]) -> list[Any]:
-    """Gives each row the values of a Series' index, unless it has its own under those names."""
-    for name, level in levels.items():
-        for at, value in enumerate(_frames.objects_of_pandas(level)):
+def _with_levels(rows: list[Any], levels: list[_Level]) -> list[Any]:
+    """Gives each row the values of a Series' index, unless it has its own for those columns."""
+    for level in levels:
+        for at, value in enumerate(_frames.objects_of_pandas(level.values)):
             if (given := named_values(rows[at])) is not None:
                 pairs = list(given)
-                if all(str(own).strip().lower() != name.strip().lower() for own, _ in pairs):
-                    rows[at] = _frames.mapping_of([*pairs, (name, value)])
+                if not level.is_among(name for name, _ in pairs):
+                    rows[at] = _frames.mapping_of([*pairs, (level.name, value)])
     return rows
 
 

@@ -1,5 +1,6 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
+import datetime
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
@@ -219,11 +220,18 @@ def with_named_index(frame: Any) -> Any:
 
 
 def named_levels_of(rows: Any) -> dict[str, Any]:
-    """The named levels of a pandas Series' index, each as a Series."""
+    """The named levels of a pandas Series' index, each as a Series, but for those of a kind that no column holds."""
     pandas = if_imported("pandas")
     if pandas is None or not isinstance(rows, pandas.Series):
         return {}
-    return {str(name): level for name, level in with_named_index(pandas.DataFrame(index=rows.index)).items()}
+    names, kinds = list(rows.index.names), (pandas.Period, pandas.Interval, datetime.timedelta, datetime.time)
+    repeats = [at for at, name in enumerate(names) if name is not None and name in names[:at]]
+    index = rows.index.set_names([None if at in repeats else name for at, name in enumerate(names)])
+    return {
+        str(name): level
+        for name, level in with_named_index(pandas.DataFrame(index=index)).items()
+        if not any(isinstance(value, kinds) for value in level.dropna().iloc[:1])
+    }
 
 
 def noted_ranges(schema: pa.Schema) -> list[str]:

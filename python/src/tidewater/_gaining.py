@@ -40,6 +40,14 @@ class WriterColumns:
         ids = {field["id"] for schema in schemas for field in schema["fields"] if field["name"].strip().lower() == name}
         return self.gains or any(field["id"] in ids for field in schemas[-1]["fields"])
 
+    def column_for(self, name: str) -> str | None:
+        """The name now of the column that was last called so in lower case, or of one that the table would gain."""
+        schemas = self._describe()["schemas"]
+        ids = [field["id"] for schema in schemas for field in schema["fields"] if field["name"].strip().lower() == name]
+        if not ids:
+            return name if self.gains else None
+        return next((field["name"] for field in schemas[-1]["fields"] if field["id"] == ids[-1]), None)
+
     def _describe(self) -> Message:
         definition: Message = self._start({"op": "describe_table", "table": self._table.name})()["definition"]
         self.gains = Table.from_definition(definition).gains_columns

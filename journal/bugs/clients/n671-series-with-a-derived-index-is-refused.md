@@ -1,0 +1,11 @@
+# N671: The fix of N566 refused Series of complete dicts
+
+**Found by** an independent model-run test of [that fix](n566-series-loses-its-named-index.md). No release has this bug.
+
+**Cause.** `groupby` names a derived key, such as a month or a band, after the column that it came from. The fix forced such a level into that column, or into a new one. It also forced in a former name, and failed on two levels of one name.
+
+**Fix.** A level is left out if it is of a kind that no column holds, or if its column takes none of its values. A former name is left out of a row that has the column's new name, and a dropped column's always. Of two namesakes the first counts.
+
+**Test.** The last three in `test_series_index.py`. The finder's script showed the refusals first.
+
+**Limit.** A derived key that does fit its source column, such as `v // 10`, fills it, as it would in a frame.
