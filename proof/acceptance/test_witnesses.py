@@ -129,6 +129,24 @@ def test_a_split_hides_no_loss_that_a_node_has_reported(frail: FrailCluster, fir
     assert notes(frail) == ["kept", "new"]
 
 
+def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(frail: FrailCluster) -> None:
+    lose_a_row_without_trace(frail)
+    own = frail.json("manifest", TABLE, "--store", "s3://lake/frail")["tablets"][0]["shard"]
+    other = "001" if own == "000" else "000"
+    frail.on_object("PUT", f"shards/{other}/marks/{other}/{999:012}", b"")
+    assert frail.json("accept-loss", "--yes")["tables"] == []
+
+    frail.launch_nodes()
+
+    assert frail.nodes[0].wait(PATIENCE_S) != 0
+    assert "has gone on without it" in frail.log()
+    frail.await_end_of_nodes()
+    assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
+    frail.start_nodes()
+    Writer(frail).append("new")
+    assert notes(frail) == ["kept", "new"]
+
+
 def test_an_old_damaged_swapped_or_foreign_disk_raises_no_alarm(frail: FrailCluster) -> None:
     frail.start_nodes("--pack-interval", "100ms")
     create(frail, "--tablets", "4")

@@ -7,7 +7,7 @@ An owner notes each log's last counted object in a small file: its key, its time
 | The origin, and not only the position | A node that starts first claims the short log, and so fills the lost position again |
 | A finding is stored as an ordinary mark | Other nodes, `accept-loss`, `restore` and `backup` then need no new rule, and no access to the disk |
 | A log that has gone on gets a mark a million positions ahead, and the witness exits | Its owner reads no marks, so nothing else would be loud |
-| A later incarnation excuses a landmark | The operator has accepted a loss since |
+| A later incarnation excuses a landmark, unless the repair noted that log as whole | The operator has accepted a loss since, but [only those that were named](../../bugs/repair/n587-accept-loss-silences-a-disk.md) |
 | Fences are not noted | A deposed owner's link can land in a trimmed hole, and would be a false alarm |
 | A landmark from other endpoints stops the node, and marks nothing | A disk that served a drill must not shut production's shards |
 | Nothing waits for the disk, and nothing is synced | A hung disk must not stop appends. A mapped file could block the loop on a page fault |

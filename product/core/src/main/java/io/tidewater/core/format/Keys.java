@@ -134,6 +134,16 @@ public final class Keys {
         return MIRRORS + bucket + "/ended/" + shard.rootName() + "/" + incarnation;
     }
 
+    /** Where {@code accept-loss} notes how far each log went in which it found no loss, for a first shard and its descendants. */
+    public static String foundWholeIn(ShardId shard) {
+        return MIRRORS + "0/whole/" + shard.rootName() + "/";
+    }
+
+    /** Begins the key of such a note, an empty object. The position follows. */
+    public static String foundWhole(ShardId shard, long incarnation) {
+        return foundWholeIn(shard) + shard.name() + "/" + incarnation + "/";
+    }
+
     /** One shard's marks, in either kind of folder. */
     public static String marksOf(String folder, String shard) {
         return folder + shard + "/";

@@ -40,6 +40,8 @@ final class Witness {
     private enum Finding {
         PASSED,
         SHORT,
+        /** The log lacks it, and a loss has been accepted since. */
+        MENDED,
         /** The log has gone on without the landmark, so putting objects back cannot mend it. */
         FORKED
     }
@@ -89,7 +91,9 @@ final class Witness {
                 .resume(examine(shard, landmark)
                         .thenCompose(
                                 found -> found == Finding.PASSED ? Futures.completed(found) : examine(shard, landmark))
-                        .thenCompose(found -> unlessAccepted(found, shard, landmark)))
+                        .thenCompose(found -> unlessAccepted(found, shard, landmark))
+                        .thenCompose(found ->
+                                found == Finding.MENDED ? judgeRepair(shard, landmark) : Futures.completed(found)))
                 .thenCompose(
                         found -> found == Finding.PASSED ? Futures.completed(true) : report(shard, recalled, found))
                 .exceptionally(failure -> {
@@ -133,13 +137,20 @@ final class Witness {
                                         .map(child -> markAhead(child, landmark))
                                         .toList())
                                 .thenRun(() -> {})
-                        : newest(Stream.of(shard), LogFolder::log, Long.MAX_VALUE)
+                        : endOf(shard)
                                 .thenCompose(end -> highWater.keep(
-                                        shard.name(),
-                                        Math.max(
-                                                        landmark.position(),
-                                                        end.map(Keys::numberIn).orElse(0L))
-                                                + Reconciler.LEAP)));
+                                        shard.name(), Math.max(landmark.position(), end) + Reconciler.LEAP)));
+    }
+
+    /** A mended shard's snapshot is far beyond its log until it is claimed. */
+    private CompletableFuture<Long> endOf(ShardId shard) {
+        return newest(Stream.of(shard), LogFolder::log, Long.MAX_VALUE)
+                .thenCombine(
+                        newest(Stream.of(shard), LogFolder::snapshots, Long.MAX_VALUE),
+                        (log, snapshot) -> Stream.concat(log.stream(), snapshot.stream())
+                                .mapToLong(Keys::numberIn)
+                                .max()
+                                .orElse(0));
     }
 
     /** An accepted loss gives a split shard no new snapshot. */
@@ -148,7 +159,22 @@ final class Witness {
                 ? Futures.completed(found)
                 : env.store()
                         .find(Keys.ended(0, shard, landmark.incarnation()))
-                        .thenApply(ended -> ended.isPresent() ? Finding.PASSED : found);
+                        .thenApply(ended -> ended.isPresent() ? Finding.MENDED : found);
+    }
+
+    /** The operator has not accepted the loss of a log that the repair took for whole. It may have lost a split too. */
+    private CompletableFuture<Finding> judgeRepair(ShardId shard, Landmark landmark) {
+        List<String> notes = Stream.concat(Stream.of(shard), ancestorsOf(shard))
+                .map(noted -> Keys.foundWhole(noted, landmark.incarnation()))
+                .toList();
+        return env.store()
+                .list(Keys.foundWholeIn(shard))
+                .thenApply(keys -> keys.stream()
+                                .anyMatch(key -> notes.stream().anyMatch(key::startsWith)
+                                        && !key.endsWith("/")
+                                        && Keys.numberIn(key) < landmark.position())
+                        ? Finding.FORKED
+                        : Finding.PASSED);
     }
 
     /** In this order, since an object is trimmed only once a snapshot covers it. */
@@ -178,10 +204,10 @@ final class Witness {
                 .thenApplyAsync(
                         bytes -> {
                             Snapshot state = Snapshot.decode(key, bytes);
-                            boolean isAccepted = state.incarnation() > landmark.incarnation();
-                            return isAccepted
-                                            || new ClaimHistory(state.lineage())
-                                                    .includes(landmark.origin(), state.position())
+                            if (state.incarnation() > landmark.incarnation()) {
+                                return Finding.MENDED;
+                            }
+                            return new ClaimHistory(state.lineage()).includes(landmark.origin(), state.position())
                                     ? Finding.PASSED
                                     : Finding.FORKED;
                         },
@@ -216,13 +242,15 @@ final class Witness {
 
     /** The shard may have split since, or an accepted loss may have undone the split that made it. */
     private Stream<ShardId> relativesOf(ShardId shard) {
-        return Stream.concat(
-                shard.children().stream(),
-                Stream.iterate(
-                                shard.parent(roots),
-                                Optional::isPresent,
-                                last -> last.orElseThrow().parent(roots))
-                        .map(Optional::orElseThrow));
+        return Stream.concat(shard.children().stream(), ancestorsOf(shard));
+    }
+
+    private Stream<ShardId> ancestorsOf(ShardId shard) {
+        return Stream.iterate(
+                        shard.parent(roots),
+                        Optional::isPresent,
+                        last -> last.orElseThrow().parent(roots))
+                .map(Optional::orElseThrow);
     }
 
     private CompletableFuture<Optional<String>> newest(

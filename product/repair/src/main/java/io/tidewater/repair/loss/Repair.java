@@ -253,6 +253,30 @@ public final class Repair {
                 .toList()));
     }
 
+    /** A node's disk may yet show that one of them had gone further. It is heeded until a run has named that shard's tables. */
+    private void noteWholeLogs(List<DamagedLog> shards) {
+        await(Futures.all(shards.stream()
+                .map(left -> left.isShort()
+                        ? forgetThatItWasWhole(left.shard())
+                        : store.upload(
+                                Keys.foundWhole(left.shard(), left.manifest().incarnation())
+                                        + left.manifest().position(),
+                                new byte[0]))
+                .toList()));
+    }
+
+    private CompletableFuture<Void> forgetThatItWasWhole(ShardId shard) {
+        String folder = Keys.foundWholeIn(shard);
+        return store.list(folder)
+                .thenCompose(keys -> store.delete(keys.stream()
+                        .filter(key -> {
+                            String noted = key.substring(folder.length()).split("/", -1)[0];
+                            return noted.startsWith(shard.name())
+                                    || shard.name().startsWith(noted);
+                        })
+                        .toList()));
+    }
+
     private DamageScan read() {
         var remains = new DamageScan(store, roots, highWater, uploadEpochs);
         return heedOtherShards(remains.unsplit()) ? new DamageScan(store, roots, highWater, uploadEpochs) : remains;
@@ -334,6 +358,7 @@ public final class Repair {
         copyAside(trash);
         await(store.delete(trash));
         unfinishedRuns.add(plan, nowMillis);
+        noteWholeLogs(shards);
         endIncarnationsOf(shards);
         states.forEach(this::save);
         shards.forEach(this::barAgain);
