@@ -32,6 +32,19 @@ class EndedThreadsTest {
         assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
     }
 
+    @Test
+    void soIsOneThatAFinallyBlockReplaces() throws Exception {
+        inThread(() -> {
+            try {
+                writer.append(ROW).join();
+            } finally {
+                writer.close();
+            }
+        });
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"catches", "catches later", "has a handler", "abandons", "resumes", "has replaced it"})
     void unlessTheJob(String does) throws Exception {

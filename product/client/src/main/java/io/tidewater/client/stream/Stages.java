@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -41,7 +40,7 @@ final class Stages {
 
     /** A writer's end was thrown at the application. */
     private record Telling(
-            Runnable onSwallowed, Consumer<Throwable> onThrownAgain, BooleanSupplier isNews, AtomicBoolean swallowed) {
+            Runnable onSwallowed, Consumer<Throwable> onThrownAgain, Runnable onEndedThread, AtomicBoolean swallowed) {
         /** It counts only once, though the error may lie in many stages. */
         void swallow() {
             if (!swallowed.getAndSet(true)) {
@@ -106,13 +105,13 @@ final class Stages {
      *
      * @param onSwallowed runs if it ends a stage
      * @param onThrownAgain gets what a wait for that stage then throws
-     * @param isNews whether {@code onSwallowed} is to run if it ends a thread, too
+     * @param onEndedThread runs on a thread that it ends
      */
     static void noteTelling(
-            Throwable thrown, Runnable onSwallowed, Consumer<Throwable> onThrownAgain, BooleanSupplier isNews) {
+            Throwable thrown, Runnable onSwallowed, Consumer<Throwable> onThrownAgain, Runnable onEndedThread) {
         synchronized (TELLINGS) {
             TELLINGS.computeIfAbsent(thrown, first -> new ArrayList<>())
-                    .add(new Telling(onSwallowed, onThrownAgain, isNews, new AtomicBoolean()));
+                    .add(new Telling(onSwallowed, onThrownAgain, onEndedThread, new AtomicBoolean()));
         }
     }
 
@@ -126,11 +125,7 @@ final class Stages {
         }
         current.setUncaughtExceptionHandler((thread, thrown) -> {
             if (Thread.getDefaultUncaughtExceptionHandler() == null) {
-                noteSwallowed(thrown, new HashSet<>(), telling -> {
-                    if (telling.isNews.getAsBoolean()) {
-                        telling.swallow();
-                    }
-                });
+                noteSwallowed(thrown, new HashSet<>(), telling -> telling.onEndedThread.run());
             }
             usual.uncaughtException(thread, thrown);
         });

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -61,6 +62,8 @@ public final class StreamWriter {
 
     /** How often the failure has been thrown at the application, other than into a stage's future. */
     private long tellings;
+
+    private final Map<Thread, Integer> tellingsOn = new WeakHashMap<>();
 
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
@@ -360,8 +363,9 @@ public final class StreamWriter {
             ExitHook.failIfUncaught();
         } else if (!writers.inCallback()) {
             tellings++;
+            tellingsOn.merge(Thread.currentThread(), 1, Integer::sum);
             TidewaterException loss = unreported == null ? reported : unreported;
-            Stages.noteTelling(thrown, () -> noteSwallowed(loss, 1), this::noteReported, () -> !turn.isPassed());
+            Stages.noteTelling(thrown, () -> noteSwallowed(loss, 1), this::noteReported, () -> noteEndedThread(loss));
             Stages.watchThisThread();
             reported = loss;
             unreported = null;
@@ -369,9 +373,17 @@ public final class StreamWriter {
         }
     }
 
+    /** Nothing that this thread was told counts, since a {@code close} in a {@code finally} discards the error before it. */
+    private synchronized void noteEndedThread(@Nullable TidewaterException loss) {
+        Integer told = tellingsOn.remove(Thread.currentThread());
+        if (!turn.isPassed()) {
+            noteSwallowed(loss, told == null ? 0 : told);
+        }
+    }
+
     private synchronized void noteSwallowed(@Nullable TidewaterException loss, int counted) {
         tellings -= counted;
-        if (loss != null && !excused && (failure == null || tellings == 0)) {
+        if (loss != null && !excused && (failure == null || tellings <= 0)) {
             unreported = loss;
             track();
         }
@@ -424,7 +436,7 @@ public final class StreamWriter {
             unreported = new TidewaterException(end.code(), "a callback appended, but " + end.getMessage(), end);
             track();
         }
-        Stages.noteTelling(refusal, () -> noteSwallowed(end, 0), this::noteReported, () -> false);
+        Stages.noteTelling(refusal, () -> noteSwallowed(end, 0), this::noteReported, () -> {});
         throw refusal;
     }
 
