@@ -1,5 +1,6 @@
 """Arrow keeps an evenly spaced index of pandas' only as a note in its schema."""
 
+from urllib.request import Request, urlopen
 from uuid import uuid4
 
 import pandas
@@ -108,3 +109,28 @@ def test_a_note_of_a_dropped_column_does_no_harm(tw: Client, cluster: Cluster) -
     with tw.stream(table, "job") as stream:
         assert stream.append(rows).result() == 2
     assert post(cluster, f"/{table}/rows", bytes(stream_of(rows)), ARROW) == {"rows": 2}
+
+
+@pytest.mark.parametrize("change", ["gain", "add"])
+@pytest.mark.parametrize(
+    "route", ["rows", "streams/job/append?offset=0&handle={}", "transactions/job/commit?handle={}"]
+)
+def test_a_stored_request_is_confirmed_once_its_index_would_be_a_column(
+    tw: Client, cluster: Cluster, route: str, change: str
+) -> None:
+    table = create(tw, {"v": "string"})
+    if "{}" in route:
+        route = route.format(post(cluster, f"/{table}/{route.rpartition('/')[0]}/open")["handle"])
+    body = bytes(stream_of(pa.Table.from_pandas(FRAME)))
+    request = Request(f"{cluster.urls[0]}/v1/tables/{table}/{route}", body, {"Content-Type": ARROW})
+    if route == "rows":
+        request.add_header("Idempotency-Key", "key")
+    assert urlopen(request).status == 200
+
+    if change == "gain":
+        tw.gain_columns(table)
+    else:
+        tw.add_column(table, "id", "int64")
+
+    assert urlopen(request).status == 200
+    assert tw.scan(table).count() == 2

@@ -70,6 +70,32 @@ class RepeatedCommitsTest {
     }
 
     @Test
+    void aLargeCommitAndItsRepeatReachTheBaseTableAtOnce() {
+        String rows = ("{'id': 1, 'note': '" + "a".repeat(1 << 20) + "'}\n").repeat(9);
+
+        for (int copy = 0; copy < 2; copy++) {
+            assertThat(commit("", rows)).isEqualTo(STORED);
+            assertThat(http.post(path + "/scan", Http.quoted("{'base_only': true, 'columns': ['id']}"))
+                            .text()
+                            .lines())
+                    .hasSize(9);
+        }
+    }
+
+    @Test
+    void aRepeatInASchemaThatTheTableNeverHadIsABadRequest() {
+        alter("'add_column': 'unit', 'type': 'string'");
+        assertThat(commit("", ROW)).isEqualTo(STORED);
+
+        JsonNode reply = http.calls("""
+                {'op': 'append', 'purpose': 'commit', 'table': '%s', 'table_id': '%s', 'tablet': 0, 'stream': 'job',
+                 'token': %s, 'offset': 0, 'sequence': 1, 'schema_id': 99, 'format': 'jsonl', 'rows': ''}""".formatted(table, tableId, handle.split("\\.", -1)[1]))
+                .getFirst();
+
+        assertThat(reply.path("code").asText()).isEqualTo("bad_request");
+    }
+
+    @Test
     void rowsOfNullsCount() {
         assertThat(commit("", ROW + "\n{}")).isEqualTo(STORED);
         assertThat(commit("", ROW + "\n{}")).isEqualTo(STORED);

@@ -44,6 +44,11 @@ public final class Poster {
         /** One batch in the native encoding of the table's last schema. */
         CompletableFuture<byte[]> encodeFor(TableDefinition table);
 
+        /** The same for a post whose key is known. It is not refused for what a new post would lose. */
+        default CompletableFuture<byte[]> encodeRepeatFor(TableDefinition table) {
+            return encodeFor(table);
+        }
+
         /** The columns that the table lacks for these rows. It fails unless all the rows would then fit. */
         default CompletableFuture<Optional<Schema>> newColumnsFor(TableDefinition table) {
             return Futures.completed(Optional.empty());
@@ -79,15 +84,13 @@ public final class Poster {
     }
 
     private CompletableFuture<Long> send(Post post, TableDefinition table) {
-        return append(post, table)
+        return append(post, table, post.body.encodeFor(table))
                 .exceptionallyCompose(failure -> reconsider(post, table, failure))
                 .exceptionallyCompose(failure -> sendIfOutdated(post, table, failure));
     }
 
-    private CompletableFuture<Long> append(Post post, TableDefinition table) {
-        return post.body
-                .encodeFor(table)
-                .thenCompose(rows -> post.operation.call(callFor(post, table, rows)))
+    private CompletableFuture<Long> append(Post post, TableDefinition table, CompletableFuture<byte[]> encoded) {
+        return encoded.thenCompose(rows -> post.operation.call(callFor(post, table, rows)))
                 .thenApply(Reply.Appended::nextOffset);
     }
 
@@ -99,33 +102,37 @@ public final class Poster {
             return Futures.failed(failure);
         }
         return findKey(post, table, null)
-                .thenCompose(key -> repeatInFirstSchema(post, table, key).thenCompose(rows -> {
-                    if (rows.isPresent()) {
-                        return Futures.completed(rows.get());
-                    }
-                    // The failure then has the table looked up again.
-                    return (mayGain ? bringColumns(post, table) : Futures.done())
-                            .thenCompose(_ -> Futures.failed(failure));
-                }));
+                .thenCompose(key -> repeatInFirstSchema(post, table, key, codeOf(failure))
+                        .thenCompose(rows -> {
+                            if (rows.isPresent()) {
+                                return Futures.completed(rows.get());
+                            }
+                            // The failure then has the table looked up again.
+                            return (mayGain ? bringColumns(post, table) : Futures.done())
+                                    .thenCompose(_ -> Futures.failed(failure));
+                        }));
     }
 
-    /** Gives nothing unless the key's rows were stored in an earlier schema, and the body can be read in that. */
-    private CompletableFuture<Optional<Long>> repeatInFirstSchema(Post post, TableDefinition table, Reply.Key key) {
+    /** Gives nothing unless the key's rows were stored, and the body can be read as they were. */
+    private CompletableFuture<Optional<Long>> repeatInFirstSchema(
+            Post post, TableDefinition table, Reply.Key key, ErrorCode refusal) {
         Integer first = key.schemaId();
         if (first == null && key.refusal() != null && key.refusal().code() == ErrorCode.KEY_REUSED) {
             // Nothing says how to read it, so rows that do not fit may still be a repeat.
             return Futures.failed(key.refusal().toException());
         }
-        if (first == null || first >= table.schemaId()) {
+        if (first == null || first > table.schemaId() || (first == table.schemaId() && refusal != ErrorCode.BAD_ROWS)) {
             return Futures.completed(Optional.empty());
         }
-        return append(post, table.upTo(first)).thenApply(Optional::of).exceptionallyCompose(failure -> switch (codeOf(
-                failure)) {
-            case BAD_ROWS, LIMIT_EXCEEDED -> Futures.completed(Optional.empty());
-            case SCHEMA_CONFLICT ->
-                Futures.failed(Objects.requireNonNull(key.refusal()).toException());
-            default -> Futures.failed(failure);
-        });
+        TableDefinition then = table.upTo(first);
+        return append(post, then, post.body.encodeRepeatFor(then))
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> switch (codeOf(failure)) {
+                    case BAD_ROWS, LIMIT_EXCEEDED -> Futures.completed(Optional.empty());
+                    case SCHEMA_CONFLICT ->
+                        Futures.failed(Objects.requireNonNull(key.refusal()).toException());
+                    default -> Futures.failed(failure);
+                });
     }
 
     /** A post that is to be refused, for its rows or for its key, adds no column. */

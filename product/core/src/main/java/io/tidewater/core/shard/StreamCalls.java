@@ -217,7 +217,7 @@ final class StreamCalls {
         List<Schema> known = tablet.definition().schemas();
         boolean staysAsSent =
                 call.format() == RowFormat.NATIVE && !RowChecker.isWronglyRefused(call, call.schemaId(), known);
-        OptionalInt first = known.size() == 1 || staysAsSent || call.schemaId() < 0
+        OptionalInt first = known.size() == 1 || staysAsSent || call.schemaId() < 0 || call.schemaId() >= known.size()
                 ? OptionalInt.empty()
                 : tablet.schemaOfFirstCopy(call, context.manifest().recentBatches());
         if (first.isPresent() && first.getAsInt() != RowChecker.schemaIdFor(call, known)) {

@@ -20,6 +20,7 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Requester;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The Java client's own logic, run for the life of one request with the rights of its sender. */
@@ -58,12 +59,14 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
      * Sends rows in the last schema of {@code known}, and if they have other columns, once more in a schema that has them. It blocks.
      *
      * @param bulk calls {@code send}, since rows are decoded on the thread that sends them
+     * @param placeIsTaken whether they can only be a repeat, which its tablet must judge though new rows would be refused here
      */
     <T> T sendRows(
             Exchange exchange,
             TableDefinition known,
             byte[] rows,
             Executor bulk,
+            BooleanSupplier placeIsTaken,
             Function<TableDefinition, CompletableFuture<T>> send) {
         Function<TableDefinition, T> sendIn = table -> exchange.await(
                 exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
@@ -73,7 +76,13 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
                         ErrorCode.BAD_ROWS,
                         "the Arrow stream is empty, and has no end marker: its producer may have died. To send no rows, leave out the content type");
             }
-            exchange.await(CompletableFuture.runAsync(() -> ArrowReader.checkBody(rows, known), bulk));
+            try {
+                exchange.await(CompletableFuture.runAsync(() -> ArrowReader.checkBody(rows, known), bulk));
+            } catch (TidewaterException refused) {
+                if (refused.code() != ErrorCode.BAD_ROWS || !placeIsTaken.getAsBoolean()) {
+                    throw refused;
+                }
+            }
         }
         try {
             return sendIn.apply(known);

@@ -47,6 +47,11 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
     }
 
     @Override
+    public CompletableFuture<byte[]> encodeRepeatFor(TableDefinition table) {
+        return encode(table.schema());
+    }
+
+    @Override
     public CompletableFuture<Optional<Schema>> newColumnsFor(TableDefinition table) {
         return withMemory(usualBytes(), () -> input.newColumns(table.schema())).thenCompose(found -> {
             if (found.isEmpty()) {

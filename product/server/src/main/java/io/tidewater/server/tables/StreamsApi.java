@@ -104,6 +104,8 @@ public final class StreamsApi {
                         writer.orElseThrow().view(table),
                         rows,
                         bulk,
+                        () -> exchange.await(client.streams(exchange).list(table.name())).stream()
+                                .anyMatch(each -> each.name().equals(stream) && each.nextOffset() > offset),
                         in -> client.caller(exchange).call(append.apply(in)))
                 .confirmed());
     }

@@ -10,6 +10,7 @@ import io.tidewater.api.transaction.CommitHandle;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.WriterHandle;
 import io.tidewater.api.wire.Call;
+import io.tidewater.client.transaction.PartWriter;
 import io.tidewater.client.transaction.TransactionWriter;
 import io.tidewater.client.transaction.Transactions;
 import io.tidewater.server.calls.LargeReplies;
@@ -113,7 +114,14 @@ public final class TransactionsApi {
                 writer.view(client.describe(exchange)),
                 rows,
                 bulk,
+                () -> exchange.await(client.transactions(exchange).list(given.table())).stream()
+                        .anyMatch(each -> each.name().equals(given.path("name")) && each.commits() >= handle.number()),
                 in -> client.caller(exchange).call(commit.apply(in)));
+        if (rows.length > PartWriter.BATCH_BYTES) {
+            // A library would have staged so many. The commit stands, whatever becomes of its table now.
+            exchange.await(exchange.tie(client.checkpoints(exchange).checkpoint(given.table()))
+                    .exceptionally(_ -> null));
+        }
         return committed(handle, writer);
     }
 
@@ -136,6 +144,7 @@ public final class TransactionsApi {
                     table,
                     rows,
                     bulk,
+                    () -> false,
                     in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows, readings.getFirst())));
         } catch (TidewaterException staging) {
             done = Transactions.commitDespite(staging, () -> commit.apply(partIn.apply(readings.getFirst())));
@@ -204,6 +213,7 @@ public final class TransactionsApi {
                 table,
                 rows,
                 bulk,
+                () -> false,
                 in -> client.transactions(exchange).stage(in, ClientLogic.formatOf(exchange), rows));
         return Answer.json(new Staged(part.toString()));
     }
