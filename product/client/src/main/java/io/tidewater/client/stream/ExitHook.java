@@ -134,6 +134,7 @@ final class ExitHook extends Thread {
     @Override
     public void run() {
         try {
+            Stages.awaitWatchedThreads();
             Stages.lookOver();
         } catch (LinkageError loaderClosed) {
             // Any class that it needs is loaded by the first refusal, so there has been none.

@@ -2,6 +2,7 @@ package io.tidewater.client.stream;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,6 +38,11 @@ final class Stages {
 
     /** By the error that was thrown. */
     private static final Map<Throwable, List<Telling>> TELLINGS = new WeakHashMap<>();
+
+    private static final Set<Thread> THREADS =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    private static final long MOST_MILLIS_FOR_THREADS = 1_000;
 
     /** A writer's end was thrown at the application. */
     private record Telling(
@@ -123,12 +129,28 @@ final class Stages {
         if (usual.getClass() != ThreadGroup.class || current.getName().equals("main")) {
             return;
         }
+        THREADS.add(current);
         current.setUncaughtExceptionHandler((thread, thrown) -> {
             if (Thread.getDefaultUncaughtExceptionHandler() == null) {
                 noteSwallowed(thrown, new HashSet<>(), telling -> telling.onEndedThread.run());
             }
             usual.uncaughtException(thread, thrown);
         });
+    }
+
+    /** A pool counts a task as done before its thread's handler has run, so the JVM may be ending by then. */
+    static void awaitWatchedThreads() {
+        long began = System.nanoTime();
+        try {
+            for (Thread thread : THREADS.toArray(new Thread[0])) {
+                long left = MOST_MILLIS_FOR_THREADS - (System.nanoTime() - began) / 1_000_000;
+                if (left > 0) {
+                    thread.join(left);
+                }
+            }
+        } catch (InterruptedException sooner) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** An error is suppressed by the source's own in whenComplete, and by the block's when a try statement closes. */
