@@ -139,7 +139,9 @@ public final class Ledger {
             // The base table may have lost a version, whose rows the tablets still hold.
             batch.readFromBaseAt = NEVER;
             if (batch.rows == 0) {
-                batch.lostAt = batch.acknowledgedAt >= firstLostStep ? world.steps() : batch.lostAt;
+                // A tablet that had heard of an undone drop comes back without its streams.
+                boolean mayBeGone = batch.acknowledgedAt >= firstLostStep || mayBeDropped(tableId);
+                batch.lostAt = mayBeGone ? world.steps() : batch.lostAt;
             } else if (batch.storedAt == NEVER) {
                 // If it was acknowledged, that was after a drop which the loss has undone.
                 batch.acknowledgedAt = NEVER;
