@@ -21,7 +21,7 @@ Of 104 scripts, 96 passed. Each ran once, without its control. K2's, which [fail
 
 ## New seeds
 
-3,800 were run, from 31000000. Two failed: [a backup lost files](../../bugs/repair/n643-a-superseded-run-passed-for-the-last.md), and [a check was wrong](../../bugs/testing/n645-an-empty-batch-of-an-undone-drop.md).
+3,400 were run, from 31000000. Two failed: [a backup lost files](../../bugs/repair/n643-a-superseded-run-passed-for-the-last.md), and [a check was wrong](../../bugs/testing/n645-an-empty-batch-of-an-undone-drop.md).
 
 ## The soak
 
