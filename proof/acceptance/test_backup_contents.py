@@ -89,6 +89,7 @@ def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailClus
     for report in (backed_up, with_notes, restored):
         assert (report["tables"], report["rows"]) == (2, 2)
         assert not report.get("cursors_ahead")
+    frail.kill_nodes()
     serve(frail, NEW)
     assert notes(frail) == ["early", "late"]
 
