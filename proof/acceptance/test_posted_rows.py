@@ -6,15 +6,19 @@ import os
 import re
 import subprocess
 import threading
+import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import formatdate
 from itertools import count, cycle
 from pathlib import Path
 
+import pytest
 import tidewater
 
-from frail import FrailCluster
+import repairs
+from frail import FrailCluster, StoreRequest
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, wait_until
 from repairs import stop_nodes
 
@@ -137,3 +141,22 @@ def test_a_repeat_from_before_a_change_and_a_restore_is_known(frail: FrailCluste
     assert "already has other rows" in answer_to(frail, "shop.copy", "rounded", {"price": 0.3})
     assert "already has other rows" in answer_to(frail, "shop.copy", "later", {"price": 0.3})
     assert frail.scan("shop.copy").num_rows == 4
+
+
+def test_new_posts_are_taken_though_one_buckets_clock_is_ahead(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ask = frail.proxy.ask_store
+
+    def ahead(request: StoreRequest) -> tuple[int, dict[str, str], bytes]:
+        status, headers, body = ask(request)
+        return status, headers | {"date": formatdate(time.time() + 480 * ("second" in request.path), usegmt=True)}, body
+
+    monkeypatch.setattr(frail.proxy, "ask_store", ahead)
+    frail.env["TIDEWATER_STORE"] = "s3://lake/first,s3://lake/second"
+    frail.start_nodes()
+    frail.run("table", "create", TABLE, "--columns", "id long", "--tablets", str(TABLETS))
+
+    replies = [repairs.post(frail, f"{TABLE}/rows", b'{"id": 1}') for _ in range(TABLETS)]
+
+    assert [reply.get("code") for reply in replies] == [None] * TABLETS

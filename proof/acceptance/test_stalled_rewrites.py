@@ -155,6 +155,18 @@ def test_pyiceberg_follows_a_snapshot_with_older_files_but_cannot_travel_to_it(
     assert spark.sql(f"select id from tidewater.{table} version as of {during} where status = 'ok'").count() == 1
 
 
+def test_pyiceberg_cannot_travel_to_where_a_name_in_another_case_meant_another_column(
+    cluster: FrailCluster, tw: Client
+) -> None:
+    table, cluster.proxy.mischief = "stalled.recased", behave
+    tw.create_table(table, {"id": "int64", "colour": "string", "shade": "string"})
+    first = append(tw, table, {"id": 1, "colour": "red"})
+    tw.rename_column(table, "colour", "former")
+    tw.rename_column(table, "shade", "Colour")
+
+    assert_refused(by_name(table), first, "id = 1")
+
+
 def test_pyiceberg_cannot_travel_to_where_a_name_meant_another_column(cluster: FrailCluster, tw: Client) -> None:
     table, cluster.proxy.mischief = "stalled.swapped", behave
     tw.create_table(table, {"id": "int64", "colour": "string", "shade": "string"})

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pytest
 import tidewater
 
+import repairs
 from flood import COLUMNS, flooding
 from frail import FrailCluster, behave
 from harness import PATIENCE_S, wait_until
@@ -92,3 +93,14 @@ def test_a_throttled_table_says_so(frail: FrailCluster) -> None:
     frail.await_status("throttling", "hard.throttled")
     frail.proxy.mischief = behave
     assert checkpoint.wait(PATIENCE_S) == 0
+
+
+def test_a_large_commit_is_acknowledged_while_its_table_cannot_merge(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    repairs.create(frail)
+    frail.proxy.mischief = lambda request: 503 if request.uploads(".parquet") else None
+    job = f"{repairs.TABLE}/transactions/job"
+    handle = repairs.post(frail, f"{job}/open")["handle"]
+    rows = b'{"note": "%s"}\n' % (b"a" * 2**20) * 9
+
+    assert repairs.post(frail, f"{job}/commit?handle={handle}", rows)["commits"] == 1

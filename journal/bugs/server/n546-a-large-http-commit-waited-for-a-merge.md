@@ -7,6 +7,6 @@
 **Fix.** The route checkpoints the table before it answers such a commit, or its repeat. If the checkpoint fails, the commit is still acknowledged, since it is stored.
 Staging the body instead would have given one commit two forms across an upgrade, whose repeats are harder to confirm.
 
-**Test.** `RepeatedCommitsTest.aLargeCommitAndItsRepeatReachTheBaseTableAtOnce` failed first.
+**Test.** `RepeatedCommitsTest.aLargeCommitAndItsRepeatReachTheBaseTableUnasked` failed first.
 
-**Cost.** The reply waits for a checkpoint.
+**Cost.** The reply waits for a checkpoint, for up to 10 s.

@@ -23,3 +23,6 @@ A match is proof, and rows count as others only if all digests differ.
 **Cost.** A repeat that cannot be confirmed is logged up to three times, though it stores nothing. A library sends one only if a new owner has not replayed its first copy.
 
 **Left.** A commit that ends in a row of nulls, made before the rise and repeated after it, gets `commit_forgotten`. That is the true answer: 0.3 stored nothing that tells how many such rows it had.
+
+**A third case.** Of five more runs of the upgrade's history, one failed the same check. The first try was unknown, and a late open fenced the stream before the second, whose `stream_fenced` I threw away in favour of the first.
+Now any later outcome stands, as if the batch had only arrived then, except that other rows never replace unknown ones. That race has no test of its own.

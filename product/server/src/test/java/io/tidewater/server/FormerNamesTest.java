@@ -15,7 +15,9 @@ import io.tidewater.client.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -191,6 +193,24 @@ class FormerNamesTest {
             out.abandon();
         }
         assertThat(client.scan("former.twin").readAll().rows()).isEmpty();
+    }
+
+    @Test
+    void aBusyWriterCarriesOnWhenAColumnWithAStrayBlankIsDropped() {
+        for (int round = 0; round < 10; round++) {
+            String table = "former.busy_blank" + round;
+            client.createTable(table, "city string, \"city \" string");
+            int rows = 0;
+            try (TableWriter stream = client.stream(table, "job")) {
+                var drop = CompletableFuture.runAsync(() -> client.dropColumn(table, "city "));
+                for (; !drop.isDone(); rows++) {
+                    stream.append(List.of(Map.of("city", "Oslo")));
+                    LockSupport.parkNanos(100_000);
+                }
+                drop.join();
+            }
+            assertThat(client.scan(table).count()).isEqualTo(rows);
+        }
     }
 
     @Test

@@ -70,15 +70,18 @@ class RepeatedCommitsTest {
     }
 
     @Test
-    void aLargeCommitAndItsRepeatReachTheBaseTableAtOnce() {
+    void aLargeCommitAndItsRepeatReachTheBaseTableUnasked() {
         String rows = ("{'id': 1, 'note': '" + "a".repeat(1 << 20) + "'}\n").repeat(9);
 
         for (int copy = 0; copy < 2; copy++) {
             assertThat(commit("", rows)).isEqualTo(STORED);
-            assertThat(http.post(path + "/scan", Http.quoted("{'base_only': true, 'columns': ['id']}"))
-                            .text()
-                            .lines())
-                    .hasSize(9);
+            TestCluster.eventually(
+                    "the base table to have them",
+                    () -> http.post(path + "/scan", Http.quoted("{'base_only': true, 'columns': ['id']}"))
+                                    .text()
+                                    .lines()
+                                    .count()
+                            == 9);
         }
     }
 

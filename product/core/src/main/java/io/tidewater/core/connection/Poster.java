@@ -56,7 +56,11 @@ public final class Poster {
     }
 
     private record Post(
-            Operation operation, long number, @Nullable String key, Body body) {}
+            Operation operation,
+            long number,
+            long receivedMillis,
+            @Nullable String key,
+            Body body) {}
 
     private final String id;
     private final Map<TableName, TableDefinition> recent;
@@ -77,7 +81,7 @@ public final class Poster {
     /** Gives the number of rows once they are durable, now or by an earlier post with this key. */
     public CompletableFuture<Long> post(Caller caller, TableName table, @Nullable String key, Body body) {
         return Operation.run(caller, operation -> {
-            var post = new Post(operation, posts.incrementAndGet(), key, body);
+            var post = new Post(operation, posts.incrementAndGet(), latestMillis.getAsLong(), key, body);
             TableDefinition known = recent.get(table);
             return known != null ? send(post, known) : lookUp(post, table).thenCompose(found -> send(post, found));
         });
@@ -188,7 +192,7 @@ public final class Poster {
                 tabletOf(post, table),
                 id,
                 0,
-                latestMillis.getAsLong(),
+                post.receivedMillis,
                 post.number,
                 table.schemaId(),
                 post.key,

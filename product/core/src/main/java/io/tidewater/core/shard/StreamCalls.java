@@ -364,22 +364,22 @@ final class StreamCalls {
     /** A stored digest does not say at which level it was made, so rows that are not recognised are tried with each. */
     private void answer(
             Call.Append call, LogRecord.Append sent, Tablet tablet, Completion<Reply> reply, Outcome first) {
-        if (isOtherRows(first) || isUnknown(first)) {
-            List<Schema> known = tablet.definition().schemas();
-            reply.after(
-                    context.env().offload(() -> RowChecker.withOtherDigests(sent, known, call.purpose() == null)),
-                    others -> tryDigests(call, sent, tablet, reply, first, others.iterator()));
-        } else if (first instanceof Outcome.Refused refused
+        if (first instanceof Outcome.Refused refused
                 && refused.code() == ErrorCode.SCHEMA_CONFLICT
                 && RowChecker.isWronglyRefused(
                         call, sent.schemaId(), tablet.definition().schemas())) {
             reply.succeed(admission.refuse("a column was dropped while this batch was on its way"));
+        } else if (isOtherRows(first) || isUnknown(first)) {
+            List<Schema> known = tablet.definition().schemas();
+            reply.after(
+                    context.env().offload(() -> RowChecker.withOtherDigests(sent, known, call.purpose() == null)),
+                    others -> tryDigests(call, sent, tablet, reply, first, others.iterator()));
         } else {
             reply.succeed(replyTo(call, sent, first));
         }
     }
 
-    /** One digest that matches is proof, but rows count as others only once all have differed. */
+    /** Rows count as others only once every digest has differed. Any other outcome stands, as if the batch had only come then. */
     private void tryDigests(
             Call.Append call,
             LogRecord.Append sent,
@@ -388,10 +388,13 @@ final class StreamCalls {
             Outcome best,
             Iterator<LogRecord.Append> others) {
         if (others.hasNext() && (isOtherRows(best) || isUnknown(best))) {
-            submit(call, others.next(), tablet, reply, next -> {
-                boolean better = isOtherRows(best) || next.equals(Outcome.DONE);
-                tryDigests(call, sent, tablet, reply, better ? next : best, others);
-            });
+            submit(
+                    call,
+                    others.next(),
+                    tablet,
+                    reply,
+                    next -> tryDigests(
+                            call, sent, tablet, reply, isOtherRows(next) && isUnknown(best) ? best : next, others));
         } else {
             reply.succeed(replyTo(call, sent, best));
         }

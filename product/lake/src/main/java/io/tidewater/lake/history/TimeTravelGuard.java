@@ -7,6 +7,7 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -40,11 +41,11 @@ record TimeTravelGuard(boolean active, Set<Integer> ambiguousSchemas) {
                         .collect(toUnmodifiableSet()));
     }
 
-    /** No filter reaches into a list or map. */
+    /** No filter reaches into a list or map, but one may ignore case. */
     private static Map<String, Integer> idsByName(JsonNode struct) {
         var ids = new HashMap<String, Integer>();
         for (JsonNode field : struct.path("fields")) {
-            String name = field.path("name").asText();
+            String name = field.path("name").asText().toLowerCase(Locale.ROOT);
             ids.put(name, field.path("id").asInt());
             if (field.path("type").has("fields")) {
                 idsByName(field.path("type")).forEach((inner, id) -> ids.put(name + "." + inner, id));

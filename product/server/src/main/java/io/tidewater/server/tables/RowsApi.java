@@ -22,9 +22,11 @@ import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The route that takes rows in one plain request, with no stream. */
@@ -59,10 +61,13 @@ public final class RowsApi {
                 client.drawId(), recent, () -> dateOfAPost(client.scheduler().wallMillis(), store));
     }
 
-    /** Too early a date gets a post refused, and a late one only keeps its key longer. So the node's clock counts too, up to an hour ahead. */
+    /** Too early a date gets a post refused, and a late one only keeps its key longer. So every bucket's clock counts, and the node's up to an hour ahead. */
     private static long dateOfAPost(long ownMillis, ObjectStore store) {
-        return store.storeTime(Keys.CLUSTER)
+        return IntStream.range(0, store.buckets().known())
+                .mapToObj(bucket -> store.storeTime(Keys.heartbeatsIn(bucket)))
+                .flatMap(Optional::stream)
                 .map(StoreTime::latestMillis)
+                .max(Long::compare)
                 .map(told ->
                         Math.clamp(ownMillis, told, told + Duration.ofHours(1).toMillis()))
                 .orElse(ownMillis);

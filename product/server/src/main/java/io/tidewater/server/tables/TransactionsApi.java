@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** The routes that open, commit, list and delete transactions, and stage their parts. */
 public final class TransactionsApi {
     private static final String TRANSACTION = "/v1/tables/{table}/transactions/{name}";
+
+    /** A table that cannot merge must not keep a stored commit from its reply. */
+    private static final int PUBLISHING_SECONDS = 10;
 
     /** The bytes of white space and of byte-order marks, in UTF-8 and UTF-16. */
     private static final String BLANKS = " \t\r\n\0\357\273\277\376\377";
@@ -120,7 +124,8 @@ public final class TransactionsApi {
         if (rows.length > PartWriter.BATCH_BYTES) {
             // A library would have staged so many. The commit stands, whatever becomes of its table now.
             exchange.await(exchange.tie(client.checkpoints(exchange).checkpoint(given.table()))
-                    .exceptionally(_ -> null));
+                    .exceptionally(_ -> null)
+                    .completeOnTimeout(null, PUBLISHING_SECONDS, TimeUnit.SECONDS));
         }
         return committed(handle, writer);
     }

@@ -61,6 +61,27 @@ class LateRepeatsTest {
         assertThat(story.rows()).isEqualTo(LARGE_ROWS);
     }
 
+    @Test
+    void aRepeatThatWaitsForItsTablesDefinitionStoresNothing() {
+        Call<?> sent = postAndRepeatAfter(KEPT_SECONDS - 5, 1);
+        CompletableFuture<Void> release = Futures.pending();
+        Caller slow = new Caller() {
+            @Override
+            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
+                return release.thenCompose(_ -> story.client.router().call(call));
+            }
+        };
+        var repeat = new Poster("other", new HashMap<>(), story.client.host()::wallMillis)
+                .post(slow, ORDERS, "key", _ -> Futures.completed(((Call.Append) sent).rows()));
+
+        story.until(() -> story.tablet(0).keys().size() == 0);
+        release.complete(null);
+        story.until(repeat::isDone);
+
+        assertThat(story.rows()).isOne();
+        assertThat(repeat).isCompletedExceptionally();
+    }
+
     /** Gives the repeat's call, unsent. */
     private Call<?> postAndRepeatAfter(int seconds, int rows) {
         Batch batch = story.cluster.auditors().ledger().post(story.tablet(0).definition(), "key", rows);
