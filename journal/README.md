@@ -121,6 +121,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A receipt's DuckDB relation reads its files on demand](decisions/readers/duckdb-over-files.md)
 - [Polars 2 and DuckDB 2 are untested](decisions/readers/polars-2-and-duckdb-2.md)
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
+- [PyIceberg cannot travel to a snapshot that it would filter wrongly](decisions/readers/refusing-time-travel.md) The catalog sees no filter and no snapshot id. How can it refuse one snapshot, and keep followers going?
 - [Engines read without keys, by remote signing](decisions/readers/remote-signing.md)
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
 - [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md) (superseded in part)
@@ -135,9 +136,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
 - [A stream that is behind joins its batches](decisions/clients/joined-backlogs.md)
+- [A Kafka cursor says where it was written](decisions/clients/kafka-cursors-are-stamped.md)
 - [The Kafka sink seeks for itself, and checks each table's cursor](decisions/clients/kafka-cursors-decide.md)
 - [A Kafka cursor keeps its gaps, and a commit says where reading began](decisions/clients/kafka-cursors-keep-gaps.md)
 - [The Kafka Connect sink: a stream for each table and partition](decisions/clients/kafka-sink.md)
+- [The Kafka sink reads four things from the worker's private fields](decisions/clients/kafka-sink-looks-into-the-worker.md)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
 - [Leads about Kafka, Flink and Spark](decisions/clients/leads-of-connectors.md)
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
@@ -223,6 +226,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
+- [The manual's caveats about readers, leaks and side effects](decisions/testing/caveats-in-the-manual.md)
 - [Checking the promises on the finished 0.3.0](decisions/testing/checking-the-finished-code.md)
 - [Checking the promises of format 3](decisions/testing/checking-the-promises-of-format-3.md)
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
@@ -236,12 +240,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
+- [The long runs, on 0.4 before its last fixes](decisions/testing/long-runs-of-0.4.md)
 - [The scripts that showed earlier faults, run again on 0.3.0](decisions/testing/old-reproductions-run-again.md)
 - [Leads that are still open](decisions/testing/open-leads.md)
 - [Promises that disagreed, or had been dropped](decisions/testing/promises-that-disagreed-or-were-dropped.md)
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
 - [A reading of the tests that changed with removals and the speed work](decisions/testing/reading-of-the-tests-for-removals-and-speed.md)
+- [A reading of the tests that the fixes of 0.4 changed](decisions/testing/reading-of-the-tests-that-0.4-changed.md)
 - [A second reading of the tests that changed with format 3](decisions/testing/second-reading-of-format-3s-tests.md)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
 - [A simulator that runs the real classes](decisions/testing/simulator.md) Why simulate the real classes?
@@ -266,6 +272,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N45: With one bucket down, a split shard in another could not change owner](bugs/log/n45-split-shard-needs-its-parents-bucket.md)
 - [N154: on MinIO, a half-sent log write holds up the takeover for 30 s (open)](bugs/log/n154-a-half-sent-write-locks-the-claim.md)
 - [N275: A quiet log that had moved hung when its old bucket died later](bugs/log/n275-moved-log-waits-for-its-old-bucket.md)
+- [N634: logs that were read before a hand-over had no bound](bugs/log/n634-logs-read-ahead-were-not-counted.md)
 - [`probes/0` was both an object and a folder](bugs/log/probe-hides-marks.md)
 - [Nodes ignored what release 0.1's heartbeats showed of a short log](bugs/log/short-log-unseen-at-the-upgrade.md)
 - [A split of a shard with over 1 GiB of rows in memory could not be finished](bugs/log/snapshot-over-a-gibibyte.md)
@@ -309,6 +316,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N482: A repeat still moved the cursor back while the next was being logged](bugs/shard/n482-a-repeat-overtook-a-cursor.md)
 - [N484: A post with a date far in the future kept its key for good](bugs/shard/n484-a-future-date-kept-a-key.md)
 - [N521: Repeats in their order still moved a cursor back](bugs/shard/n521-an-older-repeat-hid-the-newest-cursor.md)
+- [N545: A post that was repeated in time was stored twice, if its key expired while it waited](bugs/shard/n545-a-key-expired-under-its-repeat.md)
+- [N547: A repeat that named a schema which its table never had got `internal`](bugs/shard/n547-an-unknown-schema-was-an-internal-error.md)
+- [N633: on a store without dates, a fast clock deleted receipts' files and staged parts early](bugs/shard/n633-a-fast-clock-deleted-early-without-dates.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
 - [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
@@ -349,6 +359,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N204: a clock that was over a week wrong ended the deletes under way](bugs/table/n204-wrong-clock-ended-deletes.md)
 - [Dropping `"city "` beside `city` stopped every open writer (N205)](bugs/table/n205-name-with-a-blank.md)
 - [N209: look-ups succeeded while another tablet's merge could not be published](bugs/table/n209-look-ups-passed-over-other-tablets.md)
+- [N542 and N543: A replacement's filter went too early, or never](bugs/table/n542-filters-went-with-the-wrong-purge.md)
+- [N584: A rolling upgrade lost acknowledged rows, since 0.3 and 0.4 replayed one log differently](bugs/table/n584-two-releases-replay-one-log-differently.md)
+- [N661: Dropping `"city "` beside `city` still stopped a busy writer](bugs/table/n661-the-retry-after-a-drop-never-ran.md)
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [A rename ended a table's expiry until its next look](bugs/table/rename-ends-an-expiry.md)
@@ -362,6 +375,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Membership and placement
 
+- [After `bucket-moved`, the former endpoints could still pass](bugs/control/a-move-that-a-bucket-missed.md)
+- [A second process at a node's address switched off the check for copies](bugs/control/a-second-process-hid-a-copy.md)
 - [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](bugs/control/blind-node-holds-every-shard.md)
 - [Commands overlooked the heartbeats in other buckets](bugs/control/commands-overlook-spare-heartbeats.md)
 - [Empty probes passed slow buckets, so the placer blamed sound nodes](bugs/control/empty-probes-blamed-sound-nodes.md)
@@ -413,6 +428,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N151: With one bucket over its quota, no node could start](bugs/store/n151-no-start-with-a-full-bucket.md)
 - [N156: Heartbeats piled up in a versioned bucket, and at its limit a restart split the cluster](bugs/store/n156-versioned-heartbeats-pile-up.md)
 - [N158: A node whose clock was a few minutes slow signed URLs that had expired](bugs/store/n158-slow-clock-signs-expired-urls.md)
+- [N631: a store that always took 7 s for a small upload never stored it](bugs/store/n631-only-a-reads-timeout-grew.md)
 - [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](bugs/store/node-on-one-copied-bucket.md)
 - [A node that was refused only listings was handed shards that it could not open](bugs/store/node-that-may-not-list.md)
 - [A pod's token was posted to the store](bugs/store/pod-token-sent-to-the-store.md)
@@ -448,6 +464,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N292: one lost small file stopped the rewrite of the others](bugs/lake/n292-a-lost-file-in-a-join.md)
 - [N293: a file that was put back waited for another that was still lost](bugs/lake/n293-a-file-waits-for-a-lost-one.md)
 - [N522: After a filter was forgotten, the error's own advice doubled rows](bugs/lake/n522-advice-after-a-forgotten-filter.md)
+- [N632: a filter refused `x != 5e-324`](bugs/lake/n632-tiny-literals-were-refused.md)
 - [A scan of 300 rows waited 18 s behind other readers, if its table had a list](bugs/lake/small-scans-wait-for-tables-with-lists.md)
 
 ### Stock readers
@@ -478,6 +495,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N148: Polars panicked after a list or map was added](bugs/readers/n148-snapshot-without-the-new-list.md)
 - [N291: a writer from before a change of columns kept PyIceberg and Polars out](bugs/readers/n291-an-old-writer-keeps-readers-out.md)
 - [N294: Polars still panics on an idle table to which 0.3.0 added a list](bugs/readers/n294-a-list-added-before-the-upgrade.md)
+- [N635: PyIceberg aborts on a filtered scan with a map column](bugs/readers/n635-pyarrow-aborts-on-a-filtered-map.md)
+- [N663: Two kinds of time travel passed the guard for PyIceberg](bugs/readers/n663-another-case-passed-the-guard.md)
 - [PyIceberg's `not like` skips a truncated partition](bugs/readers/not-like-skips-a-truncated-partition.md)
 - [Spark and PyIceberg gave the rows of a null partition for `!=`](bugs/readers/null-partition-is-unequal.md)
 - [Two fixes overlooked that release 0.1 listed required fields in optional structs](bugs/readers/required-fields-of-release-01.md)
@@ -512,10 +531,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The Java client's exit check blocked a hook's join, and halted a hook in its catch](bugs/clients/java-hooks-joined-and-halted.md) (superseded)
 - [K6: Queued batches were dropped without a word when a client or its process ended](bugs/clients/k6-writers-left-open.md)
 - [K11: some values were treated differently by the way in](bugs/clients/k11-values-by-way-in.md)
+- [K102: The Kafka sink stored a new topic's records twice while a broker gave the old id](bugs/clients/k102-kafka-old-topic-id.md)
 - [K103: The Kafka sink skipped records that reused offsets after an unclean leader election](bugs/clients/k103-kafka-unclean-election.md)
 - [K104, X38, X49: A Kafka reset stored no refused record, and JSON with a schema changed values](bugs/clients/k104-kafka-resets-and-declared-json.md)
 - [K106: A Spark query whose checkpoint folder was deleted stored its input again](bugs/clients/k106-spark-deleted-folder.md)
 - [An append to a closed writer in an asynchronous stage was lost with exit 0 (K111)](bugs/clients/k111-refusal-in-a-stage.md)
+- [A failure that only ended a Java thread lost its rows with exit 0 (K112)](bugs/clients/k112-failure-ends-a-java-thread.md)
 - [Exits with 0, and changed values, that a library may not see (K112, K113, X39, X40, X50; partly open)](bugs/clients/k112-k113-losses-that-no-library-sees.md)
 - [A client ran unwarned in a JVM that can lose a local variable (K117)](bugs/clients/k117-unwarned-jvm.md)
 - [The Java client's threads never ended (K126)](bugs/clients/k126-threads-never-end.md)
@@ -611,10 +632,24 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N503: A restore lost rows that a reset had stored in gaps, and the Kafka sink ran on](bugs/clients/n503-kafka-restore-reopens-gaps.md)
 - [N504: A reset does not store dead letters that a transform refused](bugs/clients/n504-kafka-dead-letters-of-transforms.md)
 - [N505: After a restore, the Kafka sink stored records that an operator had skipped](bugs/clients/n505-kafka-restore-undoes-a-skip.md)
-- [Polars frames that travel row by row were refused whole (N511; partly open)](bugs/clients/n511-row-by-row-frames-refused.md)
-- [N512: A failure that only ends some kinds of worker still gives exit 0](bugs/clients/n512-more-workers-end-unheard.md)
-- [N513: A job that reads its error in a pool's callback exits with 1](bugs/clients/n513-read-in-a-pools-callback.md)
+- [Polars frames that travel row by row were refused whole (N511)](bugs/clients/n511-row-by-row-frames-refused.md)
+- [N512: A failure that only ended some kinds of worker gave exit 0](bugs/clients/n512-more-workers-end-unheard.md)
+- [N513: A job that read its error in a pool's callback exited with 1](bugs/clients/n513-read-in-a-pools-callback.md)
 - [N531: An error that was still leaving its worker counted as heard](bugs/clients/n531-an-error-on-its-way-counted-as-heard.md)
+- [N561: A frame with two new columns of one name was stored without the first](bugs/clients/n561-frame-loses-a-repeated-column.md)
+- [N563: The Kafka sink changed values that a JSON schema's type could not hold](bugs/clients/n563-kafka-declared-values-change.md)
+- [N566: A pandas Series of dicts was stored without its named index](bugs/clients/n566-series-loses-its-named-index.md)
+- [N567: Under `auto.offset.reset=latest`, the Kafka sink skipped its backlog once retention overtook it](bugs/clients/n567-kafka-latest-after-retention.md)
+- [N611: Spark's `once` skipped a new query's batches after its checkpoint folder was deleted](bugs/clients/n611-spark-once-after-a-deleted-folder.md)
+- [N612: Spark's `once` succeeded on a half-restored table that lacked the rows](bugs/clients/n612-spark-once-on-a-half-restored-table.md)
+- [N613: A reset doubled rows on a Kafka mirror whose offsets had been set by hand](bugs/clients/n613-kafka-reset-on-a-mirror.md)
+- [N614: Under `auto.offset.reset=latest`, the reset that the Kafka sink advised filled no gap](bugs/clients/n614-kafka-reset-under-latest.md)
+- [N615: The Kafka sink takes an offset that was set before a restore for the operator's answer to it](bugs/clients/n615-kafka-offset-set-before-a-restore.md)
+- [N621: Old times in a Polars frame moved by up to 30 s](bugs/clients/n621-polars-times-lose-an-offsets-seconds.md)
+- [N644: Python's `flush()` could return before the last batch's future was done](bugs/clients/n644-flush-outran-the-last-future.md)
+- [N671: The fix of N566 refused Series of complete dicts](bugs/clients/n671-series-with-a-derived-index-is-refused.md)
+- [N672: A Java thread that closed its writer in `finally` still gave exit 0 (partly open)](bugs/clients/n672-java-thread-with-finally-exits-0.md)
+- [N673: The JVM's exit overtook a thread that a stream's failure was ending](bugs/clients/n673-the-exit-overtakes-a-dying-thread.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -688,6 +723,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A numbered copy loaded twice once its folder was gzipped (N389)](bugs/loading/n389-gzipped-numbered-copy.md)
 - [A CSV file without a header lost its first row (N514)](bugs/loading/n514-first-row-taken-for-a-header.md)
 - [Two numbered files without rows were refused as copies (N515)](bugs/loading/n515-empty-files-taken-for-copies.md)
+- [N562: A tab-separated file of one text column was stored with its index in each value](bugs/loading/n562-one-column-tsv-keeps-its-index.md)
+- [N564: A load left out a pandas index of ids (partly open)](bugs/loading/n564-pandas-index-of-ids-is-dropped.md)
+- [N565: With `--date-order`, a CSV file without a header lost its first row](bugs/loading/n565-headerless-csv-with-date-order.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -744,6 +782,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N361: A refused replacement decided how the next one's rows were read](bugs/server/n361-a-refused-replacement-was-reused.md)
 - [N365: One post was still stored twice when its copy came late](bugs/server/n365-a-late-copy-outlived-its-key.md)
 - [N483: During an upgrade, a replacement's repeat was told that it was not stored](bugs/server/n483-releases-named-a-part-differently.md)
+- [N541 and N585: Going back to an earlier tokens file was refused, so its revocations had no effect](bugs/server/n541-an-earlier-tokens-file-was-refused.md)
+- [N544: A stored Arrow request got `bad_rows` when it was repeated](bugs/server/n544-a-stored-arrow-request-was-refused.md)
+- [N546: A commit of over 8 MiB over HTTP did not reach Iceberg readers at once](bugs/server/n546-a-large-http-commit-waited-for-a-merge.md)
+- [N662: A repeat that waited for its table's definition could outlive its key](bugs/server/n662-a-post-was-dated-late.md)
+- [N664: New posts got 410 if one bucket's clock was minutes ahead](bugs/server/n664-a-fast-bucket-refused-new-posts.md)
+- [N665: A large commit over HTTP got no reply while its table could not merge](bugs/server/n665-a-stored-commit-got-no-reply.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [K148: posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
@@ -769,6 +813,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md) (superseded)
 - [A call between shards outlived the history that made it](bugs/repair/calls-between-shards-were-not-fenced.md)
 - [One damaged object stopped `accept-loss`](bugs/repair/damage-stops-accept-loss.md)
+- [A backup exited with 0 though a dropped table's copies were damaged](bugs/repair/dropped-tables-copies-went-unchecked.md)
 - [K1: an owner acknowledged appends into a bucket that was restored under it](bugs/repair/k1-writes-into-a-restored-bucket.md)
 - [K2, K107: a log that loses its newest objects just as every node dies is served as healthy](bugs/repair/k2-a-loss-that-nothing-shows.md)
 - [K3: after `accept-loss`, offsets counted rows that were given up](bugs/repair/k3-offsets-that-count-lost-rows.md)
@@ -825,6 +870,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N492: A split hid a loss that a node's disk had shown](bugs/repair/n492-split-hides-a-witnessed-loss.md)
 - [N493: Release 0.3 could not read a backup of a cluster at level 3](bugs/repair/n493-backup-closes-the-way-back.md)
 - [N495: A backup silently gave up a dropped table whose index part was lost](bugs/repair/n495-lost-index-of-a-dropped-table.md)
+- [N581: An idle restored table kept an erasure's filter for ever](bugs/repair/n581-restored-table-keeps-a-filter.md)
+- [N582: A dropped table kept other tables' erased rows in the backup](bugs/repair/n582-dropped-table-keeps-others-rows.md)
+- [N583: A job's transaction named `restore-<uuid>` made its table look half restored](bugs/repair/n583-job-name-passes-for-a-restore.md)
+- [N586: After its `runs/` entry was lost, a backup succeeded and restored only some tables](bugs/repair/n586-stale-notes-hide-tables.md)
+- [N587: `accept-loss` silenced a node's disk about a loss that it had never named](bugs/repair/n587-accept-loss-silences-a-disk.md)
+- [N643: a slow backup run deleted files of the last backup](bugs/repair/n643-a-superseded-run-passed-for-the-last.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)
@@ -860,5 +911,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K35: in CI the history check met few faults, and judged neither deletion nor waits](bugs/testing/k35-history-check-in-ci.md)
 - [The history check wanted uploads deleted that the guarantees let stay](bugs/testing/late-uploads-failed-the-history-check.md)
 - [N461: the simulator now and then failed a restore that was rightly refused](bugs/testing/n461-restore-that-changed-backups.md)
+- [N641: no test noticed a client that dialled without a budget](bugs/testing/n641-a-dial-budget-that-no-test-held.md)
+- [N642: the spread fixture sometimes had a row too many in its base tables](bugs/testing/n642-a-fixture-that-was-published-early.md)
+- [N645: the simulator wanted a cursor back from a tablet that had been dropped](bugs/testing/n645-an-empty-batch-of-an-undone-drop.md)
 - [One seed of the simulator gave two histories](bugs/testing/one-seed-two-histories.md)
 - [X36: checkpoints from the command line could not trip the alert for slow ones](bugs/testing/x36-short-polls-hid-slow-checkpoints.md)
