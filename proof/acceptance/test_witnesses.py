@@ -129,6 +129,37 @@ def test_a_split_hides_no_loss_that_a_node_has_reported(frail: FrailCluster, fir
     assert notes(frail) == ["kept", "new"]
 
 
+@pytest.mark.parametrize("parent", ["put back", "lost for good"])
+def test_a_child_owes_nothing_that_its_parent_was_refused_for_on_a_siblings_evidence(
+    frail: FrailCluster, parent: str
+) -> None:
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+    (shard,) = create(frail)
+    frail.run("shard", "split", shard, "--yes")
+    writer = Writer(frail)
+    for _ in range(30):
+        writer.append("row")
+    stop_nodes(frail)
+    lost = copy(frail, f"^shards/{shard}/(log|snapshots)/")
+    delete(frail, list(lost))
+    frail.launch_nodes()
+    frail.await_status("but had reached")
+    stop_nodes(frail)
+
+    if parent == "put back":
+        for key, content in lost.items():
+            frail.on_object("PUT", key, content)
+    else:
+        assert frail.json("accept-loss", "--yes")["accepted"] == []
+
+    frail.run("verify")
+    frail.run("backup", "--to", VAULT)
+    frail.start_nodes()
+    frail.await_status("^healthy")
+    assert len(notes(frail)) == 30
+
+
 def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(frail: FrailCluster) -> None:
     lose_a_row_without_trace(frail)
     own = frail.json("manifest", TABLE, "--store", "s3://lake/frail")["tablets"][0]["shard"]

@@ -8,7 +8,7 @@
 
 **Fix.** The mark goes to the unsplit descendants, and an ended incarnation excuses the landmark.
 
-**A split after the marking** hid the loss again, and stayed open at first. Now a shard owes its ancestors' marks too: `HighWaterMarks.owedBy`, for `verify`, `backup`, `restore` and `accept-loss`.
+**A split after the marking** hid the loss again, and stayed open at first. Now a shard owes its ancestors' marks too, [if they are a witness's](n651-put-back-parent-shuts-a-child.md): `HighWaterMarks.owedBy`, for `verify`, `backup`, `restore` and `accept-loss`.
 `reached` stays as it was, since `DamageScan` takes any mark of a child for proof of a split.
 
 A node cannot use that rule as it stands. A child that an accepted loss has undone is also behind its ancestor's mark, and a refusal would store a mark for a shard that does not exist.

@@ -33,6 +33,9 @@ public final class Keys {
     /** Nodes of formats 1 and 2 keep theirs one folder up, and would delete any there that they could not read. */
     private static final String CURRENT_HEARTBEATS = "v3/";
 
+    /** Ends the key of a mark that no log has reached, since it stands for a loss that the log has gone on from. */
+    public static final String AHEAD = "-ahead";
+
     private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;

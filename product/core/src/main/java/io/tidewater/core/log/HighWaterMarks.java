@@ -35,6 +35,9 @@ public final class HighWaterMarks {
     private final @Nullable Supplier<CompletableFuture<?>> grace;
     private final Map<String, Long> seen = new HashMap<>();
 
+    /** Those of the marks that were put ahead of a log. */
+    private final Map<String, Long> ahead = new HashMap<>();
+
     /** The shards that have a mark outside their own folder. */
     private final Set<String> spared = new HashSet<>();
 
@@ -66,12 +69,20 @@ public final class HighWaterMarks {
                 .orElse(0);
     }
 
-    /** The same for a shard whose ancestors have split. A mark that an ancestor's log never met is left to its descendants. */
+    /** The same for a shard whose ancestors have split. */
     public synchronized long owedBy(ShardId shard) {
-        return seen.entrySet().stream()
+        return Math.max(reached(shard), bequeathedBy(shard));
+    }
+
+    /**
+     * The furthest mark that was put ahead of the shard or an ancestor, which a split passes on. No other is: one beyond a split
+     * shows only how far some descendant had come.
+     */
+    synchronized long bequeathedBy(ShardId shard) {
+        return ahead.entrySet().stream()
                 .filter(entry -> shard.name().startsWith(entry.getKey()))
                 .mapToLong(Map.Entry::getValue)
-                .reduce(reached(shard), Math::max);
+                .reduce(0, Math::max);
     }
 
     /** The descendants of the shard that anything has named. A stranger may have named one that never was. */
@@ -121,6 +132,9 @@ public final class HighWaterMarks {
 
     private synchronized void sawMark(String key) {
         saw(Keys.shardOfMark(key), Keys.numberIn(key));
+        if (key.endsWith(Keys.AHEAD)) {
+            ahead.merge(Keys.shardOfMark(key), Keys.numberIn(key), Math::max);
+        }
         if (!Keys.isMark(key)) {
             spared.add(Keys.shardOfMark(key));
         }
@@ -167,9 +181,18 @@ public final class HighWaterMarks {
 
     /** Stores a mark, and deletes the shard's lower ones. */
     public CompletableFuture<Void> keep(String shard, long position) {
+        return keep(shard, position, "");
+    }
+
+    /** The same for a position that the log is not to reach. */
+    public CompletableFuture<Void> keepAhead(String shard, long position) {
+        return keep(shard, position, Keys.AHEAD);
+    }
+
+    private CompletableFuture<Void> keep(String shard, long position, String kind) {
         saw(shard, position);
         return settle(foldersOf(shard).stream()
-                .map(folder -> store.upload(Keys.mark(folder, shard, position), new byte[0])
+                .map(folder -> store.upload(Keys.mark(folder, shard, position) + kind, new byte[0])
                         .thenCompose(_ -> deleteLower(folder, shard, position)))
                 .toList());
     }

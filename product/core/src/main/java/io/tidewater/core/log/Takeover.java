@@ -172,10 +172,10 @@ public final class Takeover<S extends LogState> {
                 .thenCompose(checked -> checked);
     }
 
-    /** If instead the ancestor has split short of its mark, it had lost something, and the shard takes that mark over. */
+    /** If instead the ancestor has split short of a mark that was put ahead of it, the shard takes that mark over. */
     private CompletableFuture<Replay.Result<S>> checkDescent(
             long position, ShardId ancestor, CompletableFuture<Replay.Result<S>> loaded) {
-        long mark = highWater.seen(ancestor.name());
+        long mark = highWater.bequeathedBy(ancestor);
         return replay.checkDescent(shard, position, ancestor, loaded, end -> {
             if (end < mark) {
                 highWater.saw(shard.name(), mark);

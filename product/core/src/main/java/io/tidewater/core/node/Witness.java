@@ -138,7 +138,7 @@ final class Witness {
                                         .toList())
                                 .thenRun(() -> {})
                         : endOf(shard)
-                                .thenCompose(end -> highWater.keep(
+                                .thenCompose(end -> highWater.keepAhead(
                                         shard.name(), Math.max(landmark.position(), end) + Reconciler.LEAP)));
     }
 
