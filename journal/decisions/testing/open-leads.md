@@ -11,3 +11,15 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | Kafka | A restore to before an unclean election can leave a cursor above the commit's entry, which holds no epoch, so the loss may go unseen | read |
 | Kafka | A worker with `consumer.enable.auto.commit=true` commits offsets that the sink would take for an operator's skip | read |
 | Kafka | Behind `Flatten`, a record without a schema that has both `-0.0` and `0.0` is refused | seen |
+| backup | One that loses its `stripe` object can be neither restored nor continued | read |
+| restore | `restore --from` a cluster cannot see what the nodes' disks show. `--dropped N` counts anew after each backup | read |
+| restore | A restored manifest list's bounds may name an erased partition value while the table is idle | read |
+| upgrade | No test replays one log with both releases and compares the states, which would have caught N584 | |
+| upgrade | A first rename may turn the partition field `at_day` into `at_day_0`, if a column is called `AT_DAY`. Stock readers were not tried | read |
+| upgrade | In one rolling upgrade two replacements got `schema_conflict` and two repeats 410, probably from nodes of 0.3 | seen once |
+| replacing | After a float is widened, `rows_replaced` gives a filter that no longer passes the rows that it replaced | read |
+| replacing | After a rename and a new column of the old name, an open holder's replacement is told to try again, which cannot help | seen |
+| clients | A job that saw its error exits with 1 after asyncio's `set_exception_handler`, `gc.freeze()` or Java's `afterExecute` | seen once each |
+| loads | Spark's default CSV doubles a backslash, which loads as two. `Series.to_json()` gains the columns "0" and "1" | seen once |
+| loads | `--replace` passes a file of no bytes whose name does not end as Arrow's or Parquet's | seen once |
+| memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
