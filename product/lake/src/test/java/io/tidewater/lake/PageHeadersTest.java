@@ -8,14 +8,26 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.parquet.ParquetReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A large file is read by ranges, and then no checksum covers a page's header. */
 class PageHeadersTest {
@@ -46,12 +58,52 @@ class PageHeadersTest {
         assertRefusedOrRight("float", PAGE_ROWS + 2, row -> (float) (row % 64), INDEXED, PLAIN);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "N206: a file of 0.3 does not count its pages of indexes",
+            withExceptions = AssertionFailedError.class)
+    void norAreTheyInAFileOfAnEarlierRelease() {
+        assertRefusedOrRight(
+                "float", PAGE_ROWS + 2, row -> (float) (row % 64), INDEXED, PLAIN, PageHeadersTest::withoutTheCount);
+    }
+
+    private static byte[] withoutTheCount(byte[] file) {
+        int length = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+        int start = file.length - 8 - length;
+        var footer = new ByteArrayOutputStream();
+        try {
+            FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(file, start, length));
+            metadata.row_groups.forEach(
+                    group -> group.columns.forEach(chunk -> chunk.meta_data.unsetKey_value_metadata()));
+            Util.writeFileMetaData(metadata, footer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        var checksum = new CRC32C();
+        checksum.update(footer.toByteArray());
+        return ByteBuffer.allocate(start + footer.size() + 8)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(file, 0, start - 4)
+                .putInt((int) checksum.getValue())
+                .put(footer.toByteArray())
+                .putInt(footer.size())
+                .put(file, file.length - 4, 4)
+                .array();
+    }
+
     private static void assertRefusedOrRight(
             String type, int count, IntFunction<Object> value, String from, String to) {
+        assertRefusedOrRight(type, count, value, from, to, UnaryOperator.identity());
+    }
+
+    private static void assertRefusedOrRight(
+            String type, int count, IntFunction<Object> value, String from, String to, UnaryOperator<byte[]> written) {
         var table = new TestTable("v " + type);
         RowBatch rows = Rows.of(table.schema(), count, row -> List.of(value.apply(row)));
-        var file =
-                new String(table.store.objects.get(table.encode(rows).getFirst().key()), ISO_8859_1);
+        var file = new String(
+                written.apply(
+                        table.store.objects.get(table.encode(rows).getFirst().key())),
+                ISO_8859_1);
         assertThat(file).contains(from, INDEXED);
 
         for (int at = file.indexOf(from); at >= 0; at = file.indexOf(from, at + 1)) {

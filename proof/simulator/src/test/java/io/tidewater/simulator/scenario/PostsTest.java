@@ -110,6 +110,22 @@ class PostsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Without the store's time, a sender whose clock is behind looks like one that froze",
+            withExceptions = MultipleFailuresError.class)
+    void aFastOwnerTakesNewPostsThoughTheStoreTellsNoTime() {
+        story.cluster.store().tellTheTime(false);
+        Machine first = story.owner();
+        first.setClockError(Duration.ofHours(1));
+        story.peersOf(first).forEach(heir -> heir.setClockError(Duration.ofHours(1)));
+        story.restartOwner();
+
+        Optional<ErrorCode> refusal = postNewRow("key");
+
+        assertSoftly(fault -> fault.assertThat(refusal).isEmpty());
+    }
+
+    @Test
     void aDateFarInTheFutureDoesNotKeepAKeyForEver() {
         postersClockError = Duration.ofDays(3650);
         postNewRow("key");
