@@ -425,6 +425,41 @@ def test_nor_is_one_whose_values_are_not_plainly_spelt(cluster: Cluster, rows: s
     assert b"looks like a row of values" in cluster.run(*words, expect=1).stderr
 
 
+@pytest.mark.parametrize("rows", ["ann,00501\nbo,00502\n", "ann,01/02/2024\nbo,03/02/2024\n", "ann,NA\nbo,NA\n"])
+def test_nor_is_one_above_text_that_names_no_column(cluster: Cluster, rows: str) -> None:
+    place("x.csv").write_text(rows)
+    said = cluster.run("append", gaining(cluster, "name string"), "x.csv", expect=1).stderr
+    assert b"looks like a row of values" in said
+
+
+def test_but_months_may_name_columns(cluster: Cluster) -> None:
+    place("x.csv").write_text("product,01,02,03\nnuts,1,2,3\nbolts,4,5,6\n")
+    cluster.run("table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv")
+    cluster.run("append", table := gaining(cluster, "product string"), "x.csv")
+    assert cluster.scan(table).shape == (2, 4)
+
+
+@known("N675: with no table to go by, a first row of text and 007 looks like a header of months")
+def test_no_table_is_made_like_a_first_row_of_codes(cluster: Cluster) -> None:
+    place("x.csv").write_text("ann,007\nbo,8\n")
+    command = [LAUNCHER, "table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv"]
+    made = subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
+    with the_fault():
+        assert made.returncode == 1
+
+
+def test_a_name_may_hold_a_comma_after_a_leading_tab(cluster: Cluster) -> None:
+    pd.DataFrame({"city, state": ["Reno, NV"]}).to_csv("x.csv", sep="\t")
+    assert load(cluster, "x.csv", columns='"city, state" string') == [("Reno, NV",)]
+
+
+def test_an_unnamed_range_of_ids_is_not_left_out(cluster: Cluster) -> None:
+    pd.DataFrame({"id": [1, 2]}, pd.RangeIndex(10**12, 10**12 + 2)).to_parquet("x.parquet")
+    assert "would be lost" in refusal(cluster, "x.parquet")
+    pd.DataFrame({"id": [1, 2]})[::-1].to_parquet("x.parquet")
+    assert len(load(cluster, "x.parquet")) == 2
+
+
 def test_a_leading_tab_shows_the_separator_of_a_single_column(cluster: Cluster) -> None:
     pd.DataFrame({"url": ["/a", "/b"]}).to_csv("x.csv", sep="\t")
     assert load(cluster, "x.csv", columns="url string") == [("/a",), ("/b",)]

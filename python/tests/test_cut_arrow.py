@@ -8,12 +8,14 @@ from types import SimpleNamespace
 from urllib.request import Request, urlopen
 from uuid import uuid4
 
+import pandas
 import pyarrow as pa
 import pytest
 from conftest import Cluster, known
 from test_values import post
 
-from tidewater import Client, _parquet, _schema
+from tidewater import Client, TidewaterError, _parquet, _schema
+from tidewater._batches import stream_of
 
 NODES = 1
 ARROW = "application/vnd.apache.arrow.stream"
@@ -90,3 +92,18 @@ def test_nor_does_one_without_a_content_type(tw: Client, cluster: Cluster) -> No
 
     if tw.scan(table).count() == 0:
         pytest.fail("the rows were replaced by nothing")
+
+
+@pytest.mark.parametrize(("index", "count"), [([9, 77, 501], 0), ([1, 1, 2], 6)])
+def test_an_index_with_a_columns_name_must_equal_it(tw: Client, cluster: Cluster, index: list[int], count: int) -> None:
+    table = tw.create_table(f"cut.t{uuid4().hex}", {"user": "int64"}).name
+    rows = pa.Table.from_pandas(pandas.DataFrame({"user": [1, 1, 2]}, pandas.Index(index, name="user")))
+
+    said = post(cluster, f"/{table}/rows", bytes(stream_of(rows)), ARROW).get("message", "")
+    with tw.stream(table, "job") as stream:
+        try:
+            stream.append(rows)
+        except TidewaterError as refusal:
+            said += refusal.message
+
+    assert (tw.scan(table).count(), said.count("has this name too")) == (count, 0 if count else 2)

@@ -194,6 +194,9 @@ async def ask_one():
     queued.set()
     await asyncio.wait(both)
     both[0].exception()
+async def in_loop(call, *arguments):
+    asyncio.get_running_loop().call_soon(call, *arguments)
+    await asyncio.sleep(0)
 def close_two():
     with tidewater.connect() as tw:
         streams = [tw.stream(TABLE, name) for name in "abab"]
@@ -217,6 +220,9 @@ def log_and_raise():
         ("leave(gathered)", 1),
         ("leave(careful)", 0),
         ("leave(ask_one)", 0),
+        ("asyncio.run(in_loop(work))", 1),
+        ("logging.disable(); asyncio.run(in_loop(work))", 1),
+        ("asyncio.run(in_loop(catch, work))", 0),
         ("leave(task); forget()", 1),
         ("pool.submit(close_two)", 1),
         ("pool.submit(catch, close_two)", 0),

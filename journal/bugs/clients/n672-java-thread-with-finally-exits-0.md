@@ -1,4 +1,4 @@
-# N672: A Java thread that closed its writer in `finally` still gave exit 0 (partly open)
+# N672: A Java thread that closed its writer in `finally` still gave exit 0
 
 **Found by** an independent model-run test of [K112's fix](k112-failure-ends-a-java-thread.md).
 
@@ -8,4 +8,4 @@
 
 **Test.** `EndedThreadsTest.soIsOneThatAFinallyBlockReplaces`. The finder's script showed the fault first.
 
-**Open.** A task that is given to the common pool's `execute` still exits with 0. Its workers probably ignore a handler. No fix was tried.
+**The common pool.** Its threads ignore a handler of their own. There the client sets the JVM's default handler instead, if there is none. That case of `itFailsTheJvmToo` failed first.

@@ -1,9 +1,10 @@
-# N562: A tab-separated file of one text column was stored with its index in each value
+# N562, N677: A tab-separated file of one text column was stored with its index in each value
 
 **Found by** an independent model-run test of the clients. pandas' `to_csv(sep="\t")` gave `0`, a tab and `/a` for `/a`, unless the file was named `.tsv`.
 
 **Cause.** The header was stripped before its separators were counted, and its only tab came first.
 
-**Fix.** A header that has no other separator keeps its leading tab. One that has others is still stripped, so that an indented file with commas loads as before.
+**Fix.** A header keeps its leading tab if the next line has a value before its first tab. So an indented file with commas loads as before.
+The first fix kept it only in a header without other separators, and a later test found that it missed the name `city, state` (N677).
 
-**Test.** `test_a_leading_tab_shows_the_separator_of_a_single_column` in `test_load_choices.py`, which failed first.
+**Test.** `test_a_leading_tab_shows_the_separator_of_a_single_column` and `test_a_name_may_hold_a_comma_after_a_leading_tab` in `test_load_choices.py`, which failed first.

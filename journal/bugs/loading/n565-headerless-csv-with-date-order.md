@@ -4,8 +4,6 @@
 
 **Cause.** The check for a first line that looks like values read it without the file's notation. It also missed `NA` and `007`.
 
-**Fix.** That line is read like any other, and a mark for a missing value or a run of digits looks like a value too.
+**Fix.** That line is read like any other. Taking `NA` and `007` for values too [refused good headers, and was narrowed](n674-n675-months-and-first-rows.md).
 
 **Test.** `test_nor_is_one_whose_values_are_not_plainly_spelt` in `test_load_choices.py`, whose four cases failed first.
-
-**Cost.** A header whose only column of numbers is called `NA` or `01` brings no column, like [one that is called `2023`](n388-header-of-years.md).

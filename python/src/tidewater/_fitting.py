@@ -360,6 +360,10 @@ class Fitter:
         if not given.num_rows:
             return []
         self._check_ranges(given.schema)
+        for level, name in _frames.unlike_namesakes(given).items():
+            if not self._has(level):
+                why = "the frame's index has this name too, and other values; rename one of them"
+                raise TidewaterError(ErrorCode.BAD_ROWS, f'column "{name}": {why}')
         if self._writer is not None and self._writer.gains and pa.null() in given.schema.types:
             given = given.select([at for at, field in enumerate(given.schema) if self._tells_a_type(field)] or [0])
         table = _frames.sliceable(given)

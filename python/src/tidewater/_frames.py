@@ -3,6 +3,7 @@
 import datetime
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from datetime import date
 from decimal import Decimal
 from math import isnan
@@ -232,6 +233,24 @@ def named_levels_of(rows: Any) -> dict[str, Any]:
         for name, level in with_named_index(pandas.DataFrame(index=index)).items()
         if not any(isinstance(value, kinds) for value in level.dropna().iloc[:1])
     }
+
+
+def unlike_namesakes(table: pa.Table) -> dict[str, str]:
+    """pandas stores an index level that has a column's name as if it had none. These are those with other values."""
+    stored = [name for name in table.column_names if name.startswith("__index_level_")]
+    try:
+        noted = {each["field_name"]: each["name"] for each in table.schema.pandas_metadata["columns"]} if stored else {}
+    except (ValueError, KeyError, TypeError):
+        return {}
+    unlike = {}
+    for level in stored:
+        name = noted.get(level)
+        if isinstance(name, str) and table.column_names.count(name) == table.column_names.count(level) == 1:
+            with suppress(pa.ArrowException):
+                if table[name].cast(table[level].type).equals(table[level]):
+                    continue
+            unlike[level] = name
+    return unlike
 
 
 def noted_ranges(schema: pa.Schema) -> list[str]:

@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 
 from ._errors import TidewaterError, errors_in
 
-_POOLS = ("concurrent.futures.thread", "concurrent.futures._base", "multiprocessing.pool")
+_RUNNERS = ("asyncio.events", "concurrent.futures.thread", "concurrent.futures._base", "multiprocessing.pool")
 
 
 @dataclass
@@ -34,7 +34,7 @@ def namesakes_of(stream: str) -> Namesakes:
 def in_worker() -> bool:
     """Whether an error that nobody catches here would leave the exit status alone."""
     try:
-        return threading.get_ident() != threading.main_thread().ident or asyncio.current_task() is not None
+        return threading.get_ident() != threading.main_thread().ident or asyncio.get_running_loop().is_running()
     except RuntimeError:
         return False
 
@@ -108,7 +108,7 @@ def _drop(raised: BaseException | None) -> None:
 def _ended_its_worker(error: BaseException) -> bool:
     """A traceback begins where its error was last caught."""
     caught_in = error.__traceback__ and error.__traceback__.tb_frame.f_globals.get("__name__")
-    return caught_in in _POOLS or (caught_in == "threading" and threading.excepthook is threading.__excepthook__)
+    return caught_in in _RUNNERS or (caught_in == "threading" and threading.excepthook is threading.__excepthook__)
 
 
 def _is_pythons_report(frame: FrameType) -> bool:

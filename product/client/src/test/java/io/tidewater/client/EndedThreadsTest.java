@@ -11,6 +11,9 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,9 +75,10 @@ class EndedThreadsTest {
         assertThatCode(client::close).doesNotThrowAnyException();
     }
 
-    @Test
-    void itFailsTheJvmToo() throws Exception {
-        assertThat(run(Job.class, ""))
+    @ParameterizedTest
+    @ValueSource(strings = {"thread", "common pool"})
+    void itFailsTheJvmToo(String worker) throws Exception {
+        assertThat(run(Job.class, worker))
                 .contains("Exception in thread", "may not be stored")
                 .endsWith("exit 1");
     }
@@ -99,7 +103,18 @@ class EndedThreadsTest {
         private Job() {}
 
         public static void main(String[] arguments) throws InterruptedException {
-            inThread(new EndedThreadsTest()::work);
+            var job = new EndedThreadsTest();
+            if (arguments[0].equals("thread")) {
+                inThread(job::work);
+                return;
+            }
+            var begun = new CountDownLatch(1);
+            ForkJoinPool.commonPool().execute(() -> {
+                begun.countDown();
+                job.work();
+            });
+            begun.await();
+            ForkJoinPool.commonPool().awaitQuiescence(100, TimeUnit.SECONDS);
         }
     }
 }

@@ -198,7 +198,7 @@ final class ExitHook extends Thread {
     }
 
     /** As the JVM does when there is no handler. */
-    private static void print(Thread thread, Throwable thrown) {
+    static void print(Thread thread, Throwable thrown) {
         System.err.print("Exception in thread \"" + thread.getName() + "\" ");
         thrown.printStackTrace(System.err);
     }

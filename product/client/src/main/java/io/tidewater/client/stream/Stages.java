@@ -130,12 +130,23 @@ final class Stages {
             return;
         }
         THREADS.add(current);
-        current.setUncaughtExceptionHandler((thread, thrown) -> {
-            if (Thread.getDefaultUncaughtExceptionHandler() == null) {
+        current.setUncaughtExceptionHandler(new Watching(usual));
+        // The common pool's threads take no handler.
+        if (!(current.getUncaughtExceptionHandler() instanceof Watching)
+                && Thread.getDefaultUncaughtExceptionHandler() == null) {
+            Thread.setDefaultUncaughtExceptionHandler(new Watching(ExitHook::print));
+        }
+    }
+
+    private record Watching(Thread.UncaughtExceptionHandler usual) implements Thread.UncaughtExceptionHandler {
+        @Override
+        public void uncaughtException(Thread thread, Throwable thrown) {
+            Thread.UncaughtExceptionHandler ofAll = Thread.getDefaultUncaughtExceptionHandler();
+            if (ofAll == null || ofAll instanceof Watching) {
                 noteSwallowed(thrown, new HashSet<>(), telling -> telling.onEndedThread.run());
             }
             usual.uncaughtException(thread, thrown);
-        });
+        }
     }
 
     /** A pool counts a task as done before its thread's handler has run, so the JVM may be ending by then. */

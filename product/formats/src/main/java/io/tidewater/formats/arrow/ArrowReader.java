@@ -115,6 +115,11 @@ public final class ArrowReader implements BatchReader {
             } else {
                 reader.refuseNotedColumns(table.schema(), table.history()::columnOnceCalled);
             }
+            if (reader.schema().fields().stream().anyMatch(UnnamedIndex::isIndex)) {
+                new ArrowReader(messagesOf(bytes, true), Limits.MAX_DECOMPRESSED_BYTES)
+                        .withPandasIndex()
+                        .refuseUnlikeNamesakes(table.schema());
+            }
             while (checked(() -> reader.messages.next(reader.buffers) != null)) {
                 reader.buffers.reset();
             }

@@ -57,6 +57,7 @@ public final class PandasIndex implements BatchReader {
     /** A level with a column's name is stored as if it had none. This gives that name, by the stored one. */
     private final Map<String, String> storedNamesakes = new HashMap<>();
 
+    private @Nullable Range unnamed;
     private long rowsDone;
 
     /** @param metadata what the file has under the key {@code pandas}, if anything */
@@ -81,10 +82,7 @@ public final class PandasIndex implements BatchReader {
 
     /** The rows as a table's. It refuses a stored index that cannot be left out without a loss. */
     public BatchReader convertedTo(Schema table, Reading reading) {
-        List<String> unwanted = stored.fields().stream()
-                .filter(field -> UnnamedIndex.mayHoldRowNumbers(field) && table.indexOf(field.name()) < 0)
-                .map(Field::name)
-                .toList();
+        List<String> unwanted = levelsLeftOutOf(table);
         BatchReader checked = () -> {
             RowBatch batch = next();
             if (batch != null) {
@@ -95,20 +93,41 @@ public final class PandasIndex implements BatchReader {
         return BatchReader.converting(checked, table, reading);
     }
 
+    /** For rows that a program sends, whose unnamed index is left out whatever it holds. It may read them all. */
+    public void refuseUnlikeNamesakes(Schema table) throws IOException {
+        List<String> named = levelsLeftOutOf(table).stream()
+                .filter(storedNamesakes::containsKey)
+                .toList();
+        for (RowBatch batch = named.isEmpty() ? null : source.next(); batch != null; batch = source.next()) {
+            for (String level : named) {
+                checkNoLoss(batch, level);
+            }
+        }
+    }
+
+    private List<String> levelsLeftOutOf(Schema table) {
+        return stored.fields().stream()
+                .filter(field -> UnnamedIndex.mayHoldRowNumbers(field) && table.indexOf(field.name()) < 0)
+                .map(Field::name)
+                .toList();
+    }
+
+    private static void checkRowNumber(@Nullable Object value) {
+        if (!UnnamedIndex.isRowNumber(value)) {
+            throw new BadRowException("the frame's index has no name, and holds values that would be lost, such as "
+                    + value + ": " + UnnamedIndex.HINT);
+        }
+    }
+
     private void checkNoLoss(RowBatch batch, String level) {
         String name = storedNamesakes.get(level);
         int index = batch.schema().indexOf(level);
         int column = name == null ? -1 : batch.schema().indexOf(name);
         for (int row = 0; row < batch.rowCount(); row++) {
             Object value = batch.get(row, index);
-            if (name == null && !UnnamedIndex.isRowNumber(value)) {
-                throw new BadRowException("the frame's index has no name, and holds values that would be lost, such as "
-                                + value + ": " + UnnamedIndex.HINT)
-                        .within(level);
-            }
-            if (name != null
-                    && value instanceof Number number
-                    && !isCastOf(number.longValue(), batch.get(row, column))) {
+            if (name == null) {
+                checkRowNumber(value);
+            } else if (value instanceof Number number && !isCastOf(number.longValue(), batch.get(row, column))) {
                 throw unlikeItsColumn(name);
             }
         }
@@ -188,6 +207,10 @@ public final class PandasIndex implements BatchReader {
     }
 
     private void checkRanges() {
+        if (unnamed != null && rowsDone > 0 && unnamed.fits(rowsDone)) {
+            checkRowNumber(unnamed.at(0));
+            checkRowNumber(unnamed.at(rowsDone - 1));
+        }
         for (Range range : leftOut) {
             if (!range.fits(rowsDone)) {
                 throw new BadRowException("pandas noted this index as a range, which does not fit the file's "
@@ -203,7 +226,7 @@ public final class PandasIndex implements BatchReader {
         }
     }
 
-    /** It also notes the stored namesakes. It builds no tree, which for a note of 16 MiB could fill a node's heap. */
+    /** It also notes the other levels. It builds no tree, which for a note of 16 MiB could fill a node's heap. */
     private List<Range> rangesIn(String metadata) {
         var ranges = new ArrayList<Range>();
         try (JsonParser parser = Wire.JSON
@@ -229,7 +252,7 @@ public final class PandasIndex implements BatchReader {
         }
     }
 
-    /** An index without a name is only a row number. */
+    /** Gives a range that has a name. */
     private Optional<Range> readLevel(JsonParser parser) throws IOException {
         String kind = "";
         String name = null;
@@ -251,6 +274,9 @@ public final class PandasIndex implements BatchReader {
         }
         if (name != null && !name.equals(storedAs) && stored.indexOf(name) >= 0 && stored.indexOf(storedAs) >= 0) {
             storedNamesakes.put(storedAs, name);
+        }
+        if (kind.equals("range") && name == null) {
+            unnamed = new Range("", start, stop, step);
         }
         return kind.equals("range") && name != null
                 ? Optional.of(new Range(name, start, stop, step))

@@ -1,5 +1,6 @@
 package io.tidewater.formats.csv;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.TypeGuess;
@@ -45,6 +46,8 @@ public final class CsvInference {
         table.names().forEach(name -> known.add(name.strip()));
         if (names.stream().map(String::strip).allMatch(known::contains)) {
             inference.seeRows();
+        } else if (names.stream().noneMatch(known::contains) && names.stream().anyMatch(CsvInference::mayBeAValue)) {
+            throw noHeader("a row of values", inference.input.line());
         } else {
             inference.infer(_ -> {});
         }
@@ -76,9 +79,7 @@ public final class CsvInference {
                 .toList();
         boolean title = rows > 1 && rowsWithSeparators == rows;
         if (title || namesLookLikeValues(fields)) {
-            throw CsvInput.inHeader(new BadRowException("this looks like " + (title ? "a title" : "a row of values")
-                            + "; if it is the header, declare the columns yourself"))
-                    .atLine(headerLine);
+            throw noHeader(title ? "a title" : "a row of values", headerLine);
         }
         for (int i = 0; i < guesses.size(); i++) {
             guesses.get(i).surprise(input.names().get(i)).ifPresent(notes);
@@ -108,6 +109,18 @@ public final class CsvInference {
     private boolean isTypedValue(String cell) {
         var guess = new TypeGuess();
         guess.see(Objects.requireNonNullElse(notation.toPlain(cell), cell));
-        return !guess.type().equals(Type.STRING) || CsvInput.isMissing(cell) || cell.matches("\\d+");
+        return !guess.type().equals(Type.STRING);
+    }
+
+    /** Such as 007, 31/01/2024 or NA. Months and regions are called so too, so it takes a second sign to refuse one. */
+    private static boolean mayBeAValue(String cell) {
+        return CsvInput.isMissing(cell)
+                || (cell.chars().anyMatch(Character::isDigit) && cell.chars().noneMatch(Character::isLetter));
+    }
+
+    private static TidewaterException noHeader(String butRather, long line) {
+        return CsvInput.inHeader(new BadRowException(
+                        "this looks like " + butRather + "; if it is the header, declare the columns yourself"))
+                .atLine(line);
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.formats.csv;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,13 @@ record Dialect(char separator, boolean spaced, boolean declared) {
         String unquoted = options.quoting() == CsvOptions.Quoting.NONE
                 ? start.toString()
                 : QUOTED.matcher(start).replaceAll("q");
-        String header = unquoted.strip().lines().findFirst().orElse("");
-        // A tab before or after a single name separates it from a column without one, such as pandas' index.
-        if (header.chars().noneMatch(c -> SEPARATORS.indexOf(c) >= 0)) {
-            header =
-                    unquoted.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
-        }
+        List<String> lines =
+                unquoted.lines().filter(line -> !line.isBlank()).limit(2).toList();
+        // A leading tab is no indentation if the next line has a value before its own, such as pandas' index.
+        boolean overAValue = lines.size() == 2 && lines.get(1).indexOf('\t') > 0;
+        String header = overAValue && lines.get(0).startsWith("\t")
+                ? lines.get(0)
+                : unquoted.strip().lines().findFirst().orElse("");
         return of(header, options.namedSeparator());
     }
 
