@@ -66,3 +66,17 @@ def test_a_former_name_is_refused_only_if_its_column_would_be_null(tw: Client, d
         stream.append(rows.rename_axis("was"))
 
     assert tw.scan(table).count() == 2
+
+
+@pytest.mark.parametrize(
+    ("kind", "keys"),
+    [("timestamp[us]", pandas.to_datetime([1, 2])), ("int32", [2**31, 2**32]), ("int64", ["u501", "u77"])],
+)
+def test_a_true_key_that_does_not_fit_is_refused(tw: Client, dtype: Any, kind: str, keys: Any) -> None:
+    with pytest.raises(TidewaterError, match='column "user"'):
+        stored(tw, {"user": kind}, dtype, pandas.Index(keys, name="user"))
+
+
+def test_but_labels_of_bands_are_left_out(tw: Client, dtype: Any) -> None:
+    for labels in (pandas.cut([1, 3], [0, 1, 5], labels=["low", "high"]), [False, True]):
+        assert stored(tw, {"v": "int64"}, dtype, pandas.Index(labels, name="v"))["clicks"] == [1, 2]

@@ -265,13 +265,13 @@ class Fitter:
         """`groupby` names a key such as a month after the column that it came from, which takes no such value."""
         for name, values in _frames.named_levels_of(rows).items():
             if (field := _field_called(name, self.schema)) is not None:
-                if self._takes_any(field, values):
+                if not _may_be_derived(values.dtype, field.type) or self._takes_any(field, values):
                     yield _Level(name, field.name, values)
             elif self._writer is not None and (column := self._writer.column_for(name.strip().lower())):
                 yield _Level(name, column, values)
 
     def _takes_any(self, field: pa.Field, values: Any) -> bool:
-        some = [{field.name: value} for value in _frames.objects_of_pandas(values.dropna().iloc[:_DICTS_AT_A_TIME])]
+        some = [{field.name: value} for value in _frames.objects_of_pandas(values.dropna())]
         return len(Fitter(pa.schema([field]), self._convert, lambda *_: None).fit(some)) > 0
 
     def _row_by_row(
@@ -583,6 +583,11 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
         return frozenset([*rows.columns, *(name for name in rows.index.names if name is not None)])
     # What pandas notes in an Arrow table may stand for a column.
     return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
+
+
+def _may_be_derived(dtype: Any, column: pa.DataType) -> bool:
+    """Labels and truth values may come from any column, and all but times from a column of times."""
+    return str(dtype) == "category" or dtype.kind == "b" or (pa.types.is_temporal(column) and dtype.kind != "M")
 
 
 def _with_levels(rows: list[Any], levels: list[_Level]) -> list[Any]:
