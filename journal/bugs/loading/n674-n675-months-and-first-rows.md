@@ -6,7 +6,7 @@
 
 **Cause.** Digits and `NA` are as good names as values, so their spelling alone cannot decide.
 
-**Fix.** They refuse a line only with a second sign: it names none of the table's columns. The types of the rows then play no part.
+**Fix.** They refuse a line only with a second sign: it names none of the table's columns. A word above a column of numbers or dates still shows a header. Without that exception, a test's `n,2023` was refused.
 
 **Tests.** `test_but_months_may_name_columns` and `test_nor_is_one_above_text_that_names_no_column` in `test_load_choices.py`, which failed first.
 

@@ -46,10 +46,12 @@ public final class CsvInference {
         table.names().forEach(name -> known.add(name.strip()));
         if (names.stream().map(String::strip).allMatch(known::contains)) {
             inference.seeRows();
-        } else if (names.stream().noneMatch(known::contains) && names.stream().anyMatch(CsvInference::mayBeAValue)) {
-            throw noHeader("a row of values", inference.input.line());
         } else {
-            inference.infer(_ -> {});
+            long line = inference.input.line();
+            List<Field> fields = inference.infer(_ -> {}).fields();
+            if (names.stream().noneMatch(known::contains) && inference.namesMayBeValues(fields)) {
+                throw noHeader("a row of values", line);
+            }
         }
         for (int i = 0; i < names.size(); i++) {
             CsvColumnGuess guess = inference.guesses.get(i);
@@ -104,6 +106,14 @@ public final class CsvInference {
                 .filter(field -> !field.type().equals(Type.STRING))
                 .toList();
         return !typed.isEmpty() && typed.stream().map(Field::name).allMatch(this::isTypedValue);
+    }
+
+    /** A word above numbers or dates shows a header. */
+    private boolean namesMayBeValues(List<Field> fields) {
+        return fields.stream().map(Field::name).anyMatch(CsvInference::mayBeAValue)
+                && fields.stream()
+                        .filter(field -> !field.type().equals(Type.STRING))
+                        .allMatch(field -> mayBeAValue(field.name()) || isTypedValue(field.name()));
     }
 
     private boolean isTypedValue(String cell) {
