@@ -169,9 +169,9 @@ class Cluster:
             self._has_added = True
             self.command(["bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"])
 
-    def late_writes(self) -> dict[str, float]:
+    def late_writes(self, tables_dropped: bool) -> dict[str, float]:
         with (self.folder / f"{STORE}.log").open() as trail:
-            return late_writes(trail)
+            return late_writes(trail, tables_dropped)
 
     def has_raised_its_level(self) -> bool:
         return any(b"is now at level" in (self.folder / f"{name}.log").read_bytes() for name in self.nodes)

@@ -16,9 +16,10 @@ _ONE_UPLOAD = re.compile(r".*[/-]\d{12}-")
 _TABLE_FOLDER = re.compile(r".*/objects/tables/[^/]+/")
 
 
-def late_writes(trail: Iterable[str]) -> dict[str, float]:
+def late_writes(trail: Iterable[str], tables_dropped: bool) -> dict[str, float]:
     """Those that came after their own deletion, after a look for that very upload, or into a folder that had gone.
 
+    A living table's folder is listed too, and outlives all that it held then, so only a dropped table's can have gone.
     Each has the Unix time at which it was last stored.
     """
     late: set[str] = set()
@@ -33,7 +34,7 @@ def late_writes(trail: Iterable[str]) -> dict[str, float]:
             upload = _ONE_UPLOAD.match(key)
             if ("deleting", key) in done or (upload and ("listing", upload[0]) in done):
                 late.add(key)
-            if folder := _TABLE_FOLDER.match(key):
+            if tables_dropped and (folder := _TABLE_FOLDER.match(key)):
                 by_folder[folder[0]].add(key)
     for prefix, keys in by_folder.items():
         earlier = {key for key in keys if done["stored", key] < done["listing", prefix]}

@@ -27,4 +27,10 @@ FIRST, FILE = f"{FOLDER}1-000-000000000001-v.metadata.json", f"{FOLDER}1-000-000
 )
 def test_a_write_is_late_only_after_its_sweep(steps: list[str], late: set[str]) -> None:
     trail = (f"1970-01-01T00:01:00.500Z DEBUG Trail - {step}\n" for step in steps)
-    assert late_writes(trail) == dict.fromkeys(late, 60.5)
+    assert late_writes(trail, tables_dropped=True) == dict.fromkeys(late, 60.5)
+
+
+def test_a_living_tables_new_files_are_not_late_once_its_older_ones_have_gone() -> None:
+    steps = [f"stored {FIRST}", f"listing {FOLDER}", f"stored {FILE}", f"deleting {FIRST}"]
+    trail = (f"1970-01-01T00:01:00.500Z DEBUG Trail - {step}\n" for step in steps)
+    assert late_writes(trail, tables_dropped=False) == {}

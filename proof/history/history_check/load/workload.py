@@ -36,7 +36,8 @@ class OwnStore:
 
     url: str
     retention_seconds: float
-    late_writes: Callable[[], dict[str, float]] = dict  # what it stored after the last sweep for it, and when
+    # What it stored after the last sweep for it, and when, given whether the tables have been dropped.
+    late_writes: Callable[[bool], dict[str, float]] = lambda _: {}
 
 
 @dataclass
@@ -142,7 +143,7 @@ class Workload:
         self._actors.start("a merge that nobody waits for", self._walk_away)
         if self._actors.settle(settle_seconds) & slow.settle(3 * settle_seconds):
             if self._pruning and self._store and self._load.erasure:
-                self._pruning.await_erasure(self._actors, self._store.url, self._store.late_writes)
+                self._pruning.await_erasure(self._actors, self._store.url, partial(self._store.late_writes, False))
                 self._actors.settle(RETENTIONS_TO_CLEAN_UP * self._store.retention_seconds + settle_seconds)
             self._actors.start("dropping the tables", self._drop_all)
             if self._actors.settle(settle_seconds) and self._store:
@@ -450,7 +451,7 @@ class Workload:
         sent = self._client.recorder.now()
         while True:
             found = set(self._versions.list_objects(store.url))
-            late = {key: at for key, at in store.late_writes().items() if key in found}
+            late = {key: at for key, at in store.late_writes(True).items() if key in found}
             if found == late.keys() or time.monotonic() > deadline:
                 break
             time.sleep(2)
