@@ -96,21 +96,26 @@ def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(
 
 @pytest.mark.parametrize("first", ["commands", "nodes"])
 def test_a_split_hides_no_loss_that_a_node_has_reported(frail: FrailCluster, first: str) -> None:
-    second = frail.urls[1]
     lose_a_row_without_trace(frail)
-    witness = (frail.directory / "0").rename(frail.directory / "aside")
+    disk = frail.directory / "0"
+    witness = disk.rename(frail.directory / "aside")
     frail.start_nodes(*NO_PACKS)
     Writer(frail).append("new")
     (shard,) = shards_of(frail)
-    frail.urls.append(second)
-    shutil.copytree(witness, frail.directory / "1")
-    frail.nodes.append(frail.launch_node(1))
-    assert frail.nodes[1].wait(PATIENCE_S) != 0
+    # The witness runs alone. A node that took the shard back from it would see the mark, and never split.
+    stop_nodes(frail)
+    unaware = disk.rename(frail.directory / "unaware")
+    witness.rename(disk)
+    frail.launch_nodes(*NO_PACKS)
+    assert frail.nodes[0].wait(PATIENCE_S) != 0
     assert "has gone on without it" in frail.log()
-    del frail.urls[1]
-    marks = frail.keys("marks/")
+    frail.await_end_of_nodes()
+    shutil.rmtree(disk)
+    unaware.rename(disk)
+    marks = frail.keys(f"^shards/{shard}/marks/.*-ahead$")
     # As if the split had not yet seen the mark, so that no child has one of its own.
-    delete(frail, marks)
+    delete(frail, frail.keys("marks/"))
+    frail.start_nodes(*NO_PACKS)
     frail.run("shard", "split", shard, "--yes")
     frail.kill_nodes()
     for key in marks:
