@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,7 @@ class TornRestoreTest {
     private static final Provenance SOURCE = new Provenance(null, List.of(), 1, NOW);
     private static final BaseTable BASE = new BaseTable("metadata", null, null, false);
     private static final ShardMap SHARDS = new ShardMap(2);
+    private static final ShardId HOME = SHARDS.shardAt(HashSpace.positionOf(NAME, 0));
 
     enum Remedy {
         ACCEPT_LOSS,
@@ -135,6 +137,20 @@ class TornRestoreTest {
 
     @Test
     @ExpectedToFail(
+            value = "N312: only the restore's transaction shows it, and 0.3 let that be deleted",
+            withExceptions = MultipleFailuresError.class)
+    void aTabletThatLosesItsCreationIsStoppedThoughTheRestoresTransactionWasDeleted() {
+        restoreAndAppend(3);
+        log(0, new LogRecord.Forget(ref(0), RestoringTransaction.nameFor(TABLE), 7));
+
+        List<Tablet> tablets = tabletsIn(mend(cutToItsClaim(shard -> !shard.equals(HOME)), Remedy.ACCEPT_LOSS));
+
+        assertThat(rowsIn(tablets.getFirst())).isEqualTo(TABLETS);
+        assertSoftly(fault -> fault.assertThat(openAtAWrongOffset(tablets)).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "N312: at level 3, keys beside rows look like the tablet's own",
             withExceptions = MultipleFailuresError.class)
     void aHomeThatLosesAllOfARestoreIsNoticedThoughTheTableHasOnlyPosts() {
@@ -146,6 +162,14 @@ class TornRestoreTest {
 
         assertThat(idle.mayLackRows()).isTrue();
         assertSoftly(fault -> fault.assertThat(inUse.mayLackRows()).isTrue());
+    }
+
+    private MemoryBucket cutToItsClaim(Predicate<ShardId> isCut) {
+        return cutTo(
+                manifests.stream()
+                        .map(each -> isCut.test(each.shard()) ? 1 : each.position())
+                        .toList(),
+                positions());
     }
 
     private static List<Integer> openAtAWrongOffset(List<Tablet> tablets) {
