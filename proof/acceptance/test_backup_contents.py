@@ -19,6 +19,10 @@ def index_of(frail: FrailCluster) -> list[str]:
     return sorted(keys(frail, f"{VAULT.removeprefix('s3://lake/')}/index/"))
 
 
+def reads_a_copy(request: StoreRequest) -> bool:
+    return request.method == "GET" and "/vault/files/" in request.path
+
+
 def delay_the_first_part(request: StoreRequest) -> None:
     """It has the table that was dropped last, so a run then keeps the other one first."""
     if request.method == "GET" and "/index/" in request.path and request.path.endswith("-0"):
@@ -145,6 +149,55 @@ def test_a_backup_checks_its_copies_of_a_dropped_table(frail: FrailCluster, kind
     frail.run("backup", "--to", VAULT)
     frail.run("restore", "--from", VAULT, "--table", TABLE)
     assert notes(frail) == ["logged", "merged"]
+
+
+def test_a_lost_part_of_the_index_stops_a_backup_only_if_a_table_of_it_may_have_been_dropped(
+    frail: FrailCluster,
+) -> None:
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+    create(frail)
+    Writer(frail).append("only copy")
+    frail.run("checkpoint", TABLE)
+    frail.run("backup", "--to", VAULT)
+    for key in index_of(frail):
+        on_key(frail, "DELETE", key)
+    frail.run("backup", "--to", VAULT)
+    frail.run("table", "drop", TABLE, "--yes")
+    create(frail)
+    index = objects(frail, "vault/index/")
+    for key in index:
+        on_key(frail, "DELETE", key)
+
+    assert "may have been dropped" in refusal(frail, "backup", "--to", VAULT)
+
+    for key, part in index.items():
+        on_key(frail, "PUT", key, part)
+    frail.run("backup", "--to", VAULT)
+    frail.run("restore", "--from", VAULT, "--table", TABLE, "--dropped", "1", "--as", "kept.back")
+    assert notes(frail, "kept.back") == ["only copy"]
+
+
+def test_a_restore_that_starts_over_keeps_to_its_table_though_another_has_the_name(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    del frail.urls[1]
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    frail.start_nodes(*NO_PACKS, "--shards=1", "--shards-per-node=0")
+    for table in (TABLE, "kept.other"):
+        create(frail, table=table)
+        Writer(frail, table=table).append("first")
+    frail.run("backup", "--to", VAULT)
+    frail.run("table", "drop", TABLE, "--yes")
+    create(frail)
+    Writer(frail).append("second")
+
+    with paused_at(frail, reads_a_copy, "restore", "--from", VAULT, "--table", TABLE, "--as", "kept.back") as slow:
+        frail.run("backup", "--to", VAULT)
+
+    errors = slow.communicate(timeout=PATIENCE_S)[1]
+    assert slow.returncode == 0, errors
+    assert notes(frail, "kept.back") == ["first"]
 
 
 def test_a_dropped_table_keeps_no_other_tables_rows_in_the_backup(

@@ -6,6 +6,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Levels;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.IndexPart;
@@ -73,7 +74,7 @@ public final class Backup implements Source.Sink {
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
 
     /** A table in this run's index. */
-    private record Entry(String id, int tablets, long rows, int part) {}
+    private record Entry(String id, TableFolders folders, int tablets, long rows, int part) {}
 
     /**
      * How a run treats what earlier ones copied.
@@ -253,6 +254,7 @@ public final class Backup implements Source.Sink {
         last.ifPresent(earlier -> earlier.result().droppedParts().forEach(dropped -> former.add(dropped.part())));
         return last.map(this::requireNotes)
                 .orElseGet(Futures::done)
+                .thenRun(() -> last.ifPresent(this::requireNoneHidden))
                 .thenCompose(_ -> shop.batches()
                         .each(
                                 List.copyOf(former),
@@ -285,6 +287,19 @@ public final class Backup implements Source.Sink {
                         throw lossOfDropped(IndexPart.keyOfNotes(last.number()), "lists dropped tables");
                     }
                 });
+    }
+
+    /** The cluster makes up for a lost part of the index only if it still has all of that part's tables. */
+    private void requireNoneHidden(Runs.Run last) {
+        List<String> lost = stock.unreadableParts();
+        if (!keepDropped.isZero()
+                && !lost.isEmpty()
+                && stock.mayHideDropped(
+                        last,
+                        entries.values().stream()
+                                .collect(Collectors.toMap(Entry::id, Entry::folders, (one, _) -> one)))) {
+            throw lossOfDropped(lost.getFirst(), "lists tables that may have been dropped");
+        }
     }
 
     private TidewaterException lossOfDropped(String key, String role) {
@@ -452,6 +467,7 @@ public final class Backup implements Source.Sink {
                     image.name(),
                     new Entry(
                             table.definition().id(),
+                            TableFolders.of(image.definition()),
                             image.tablets().size(),
                             table.baseRows() + image.rowsOutsideBase(),
                             part));

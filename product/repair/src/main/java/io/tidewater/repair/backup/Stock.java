@@ -2,6 +2,7 @@ package io.tidewater.repair.backup;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.repair.copy.Gate;
@@ -17,8 +18,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -49,6 +52,7 @@ final class Stock {
     private final Map<String, Base> bases = new HashMap<>();
 
     private final Map<String, Integer> formerTables = new HashMap<>();
+    private final Set<String> unreadableParts = new TreeSet<>();
     private final Set<Copy> listed = new LinkedHashSet<>();
 
     /** What the last backup needs, until that is sorted out, and then what this run's does. */
@@ -118,7 +122,7 @@ final class Stock {
     }
 
     private synchronized @Nullable Void noteDamaged(Throwable failure) {
-        var _ = Unreadable.from(failure);
+        unreadableParts.add(Unreadable.from(failure).key());
         indexIsWhole = false;
         return null;
     }
@@ -157,6 +161,36 @@ final class Stock {
         var others = new HashMap<>(formerTables);
         kept.forEach(others::remove);
         return others;
+    }
+
+    /**
+     * Whether the last backup's unreadable parts may hold a table that the cluster no longer has. Only a copy from a table's folder
+     * shows that they held that one.
+     *
+     * @param live the folders of the cluster's tables, by id
+     */
+    synchronized boolean mayHideDropped(Runs.Run last, Map<String, TableFolders> live) {
+        long unread = last.result().tables()
+                - formerTables.values().stream()
+                        .filter(part -> part < last.result().parts())
+                        .count();
+        if (unread <= 0) {
+            return false;
+        }
+        var copied = new TreeSet<String>();
+        listed.stream().filter(copy -> copy.run() <= last.number()).forEach(copy -> copied.add(copy.original()));
+        return unread
+                > live.entrySet().stream()
+                        .filter(table -> !formerTables.containsKey(table.getKey()))
+                        .map(table -> table.getValue().stem())
+                        .filter(stem -> Objects.requireNonNullElse(copied.ceiling(stem), "")
+                                .startsWith(stem))
+                        .count();
+    }
+
+    /** The keys of the last backup's parts that are missing or damaged. */
+    synchronized List<String> unreadableParts() {
+        return List.copyOf(unreadableParts);
     }
 
     synchronized Optional<Base> findBase(String metadataKey) {

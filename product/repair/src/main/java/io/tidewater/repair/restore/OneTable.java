@@ -51,22 +51,35 @@ public final class OneTable {
     /**
      * Gives the table to {@code reader}, on a thread that may block, and again if a running cluster or a later backup replaces one of its
      * objects before that is read. Without a table of that name it takes the last that was dropped. It fails if the source lacks any part of it.
+     * Once it has begun with a table, it takes no other of that name.
      */
     public static <T> CompletableFuture<T> read(
             Source source, TableName name, Workshop shop, Function<OneTable, T> reader) {
-        var search = new Search<>(source.provenance(), name, shop, reader);
-        return source.copyTo(search)
-                .thenCompose(_ ->
-                        search.foundNothing() ? source.dropped(name, 1) : Futures.completed(Optional.<Source>empty()))
-                .thenCompose(dropped -> dropped.map(former -> read(former, name, shop, reader))
-                        .orElseGet(() -> Futures.completed(search.outcome())))
+        return read(source, new Wanted(name), shop, reader);
+    }
+
+    private static <T> CompletableFuture<T> read(
+            Source source, Wanted wanted, Workshop shop, Function<OneTable, T> reader) {
+        return search(source, source, 1, wanted, shop, reader)
                 .exceptionallyCompose(failure ->
                         TidewaterException.from(failure).code() != ErrorCode.CORRUPT
                                 ? Futures.failed(failure)
                                 : source.successor()
                                         .thenCompose(
-                                                later -> later.map(successor -> read(successor, name, shop, reader))
+                                                later -> later.map(successor -> read(successor, wanted, shop, reader))
                                                         .orElseGet(() -> Futures.failed(failure))));
+    }
+
+    /** Looks in one part of the source, and then among its dropped tables, from the {@code nth} last on. */
+    private static <T> CompletableFuture<T> search(
+            Source source, Source part, int nth, Wanted wanted, Workshop shop, Function<OneTable, T> reader) {
+        var search = new Search<>(part.provenance(), wanted, shop, reader);
+        return part.copyTo(search)
+                .thenCompose(_ -> search.foundNothing()
+                        ? source.dropped(wanted.name, nth)
+                        : Futures.completed(Optional.<Source>empty()))
+                .thenCompose(dropped -> dropped.map(former -> search(source, former, nth + 1, wanted, shop, reader))
+                        .orElseGet(() -> Futures.completed(search.outcome())));
     }
 
     public Provenance source() {
@@ -132,8 +145,24 @@ public final class OneTable {
                         .thenApplyAsync(bytes -> new CheckedRange(range.key(), bytes), shop.background()));
     }
 
+    /** Any table of a name, until the reading of one has begun. */
+    private static final class Wanted {
+        final TableName name;
+        volatile @Nullable String id;
+
+        Wanted(TableName name) {
+            this.name = name;
+        }
+
+        boolean matches(TableImage table) {
+            return table.name().equals(name)
+                    && (id == null || table.definition().id().equals(id));
+        }
+    }
+
     private static final class Search<T> implements Source.Sink {
         private final Provenance source;
+        private final Wanted wanted;
         private final TableName name;
         private final Workshop shop;
         private final Function<OneTable, T> reader;
@@ -141,9 +170,10 @@ public final class OneTable {
         private volatile @Nullable T result;
         private volatile boolean isHalfRestored;
 
-        Search(Provenance source, TableName name, Workshop shop, Function<OneTable, T> reader) {
+        Search(Provenance source, Wanted wanted, Workshop shop, Function<OneTable, T> reader) {
             this.source = source;
-            this.name = name;
+            this.wanted = wanted;
+            this.name = wanted.name;
             this.shop = shop;
             this.reader = reader;
         }
@@ -151,7 +181,7 @@ public final class OneTable {
         @Override
         public CompletableFuture<Void> copy(Source.Batch batch) {
             return batch.tables().stream()
-                    .filter(table -> table.name().equals(name))
+                    .filter(wanted::matches)
                     .findFirst()
                     .map(table -> CompletableFuture.runAsync(() -> read(table, batch), Thread::startVirtualThread))
                     .orElseGet(Futures::done);
@@ -165,6 +195,7 @@ public final class OneTable {
                 isHalfRestored = true;
                 return;
             }
+            wanted.id = table.definition().id();
             try {
                 result = reader.apply(new OneTable(source, table, batch, shop));
             } catch (RuntimeException failure) {
@@ -202,7 +233,10 @@ public final class OneTable {
                         ErrorCode.BAD_REQUEST, "the source's " + name + " is itself a restore that had not finished");
             }
             if (found == null) {
-                throw new TidewaterException(ErrorCode.NO_SUCH_TABLE, "the source has no table \"" + name + "\"");
+                throw new TidewaterException(
+                        ErrorCode.NO_SUCH_TABLE,
+                        "the source has no table \"" + name + "\""
+                                + (wanted.id == null ? "" : " any more that is the one with which this restore began"));
             }
             return found;
         }
