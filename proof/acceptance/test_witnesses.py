@@ -1,13 +1,14 @@
 """What shows that a store was wound back or swapped for a copy, though its objects do not."""
 
 import shutil
+from urllib.parse import unquote
 
 import pytest
 
-from frail import FrailCluster, position_in
+from frail import FrailCluster, StoreRequest, position_in
 from harness import PATIENCE_S, wait_until
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, put_back, shards_of, stop_nodes
-from test_backup import NEW, VAULT, refusal
+from test_backup import NEW, VAULT, on_key, refusal
 from test_buckets import TWO, fill
 from test_buckets import copy as copy_bucket
 
@@ -253,6 +254,29 @@ def test_a_stopped_cluster_does_not_start_on_one_original_and_one_copy(
     del frail.env["TIDEWATER_ENDPOINT"]
     frail.launch_nodes()
     assert frail.nodes[0].wait(PATIENCE_S) == 1
+
+
+def test_a_replica_that_shows_every_heartbeat_is_no_route_to_its_bucket(
+    frail: FrailCluster, elsewhere: FrailCluster
+) -> None:
+    del frail.urls[1]
+    fill(frail, TWO, [TABLE])
+    copy_bucket(frail, "second/", "second/", elsewhere)
+
+    def replicate(request: StoreRequest) -> None:
+        if request.method == "GET" and "/nodes/v3/" in request.path and "?" not in request.path:
+            key = unquote(request.path).removeprefix("/lake/")
+            on_key(elsewhere, "PUT", key, on_key(frail, "GET", key))
+
+    elsewhere.proxy.mischief = replicate
+    mixed = ("--endpoint", ",".join(each.env["AWS_ENDPOINT_URL"] for each in (frail, elsewhere)))
+
+    assert "s3://lake/second/ is a copy" in refusal(
+        frail, "backup", *mixed, "--to", VAULT, "--to-endpoint", frail.env["AWS_ENDPOINT_URL"]
+    )
+    assert "s3://lake/second/ is a copy" in refusal(
+        frail, "node", *mixed, "--listen=127.0.0.1:0", "--dir", str(frail.directory / "none")
+    )
 
 
 def test_another_route_to_a_bucket_in_use_is_no_copy(frail: FrailCluster) -> None:

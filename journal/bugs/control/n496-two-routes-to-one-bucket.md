@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [K109](k109-mix-of-original-and-copy.md) took another spelling of an endpoint for another store.
 
-**Fix.** Before refusing, a node or command watches the doubted bucket for 15 seconds. If a node of the other buckets beats there, it is the bucket in use, and a node records the route for good.
+**Fix.** Before refusing, a node or command watches the doubted bucket for 15 seconds. If a node of the other buckets beats there, [and reads what is written there](n652-live-replica-passes-for-a-route.md), it is the bucket in use, and a node records the route for good.
 Writing through one route and reading through the other was rejected, since a node may be unable to reach another zone's gateway.
 
 **Cost.** The refusal of a real mix takes 15 seconds. A route that no node has used is still refused while no node runs, since it then looks exactly like a current copy.

@@ -112,6 +112,7 @@ public final class NodeServer implements AutoCloseable {
                 endpoints.requireUnmixed();
                 endpoints.record();
             }
+            opened.push(endpoints.answerCalls());
             s3.keepWarm();
             return new Storage(
                     buckets,

@@ -56,6 +56,10 @@ public final class BlockingBucket {
                                 : bucket.putIfAbsent(key, bytes)));
     }
 
+    public void put(String key, byte[] bytes) {
+        write(() -> bucket.put(key, bytes));
+    }
+
     <T> T write(Supplier<CompletableFuture<T>> request) {
         return ask("write to it, which needs s3:PutObject", request);
     }

@@ -109,7 +109,7 @@ final class CopiedBucket {
         }
     }
 
-    /** Whether a node of {@code known} is seen to beat in {@code doubted}, which is then the bucket in use, by whatever route. */
+    /** Whether a node of {@code known} is seen to beat in {@code doubted}, which is then the bucket in use, or a replica of it. */
     static boolean seesNodeInBoth(Numbered known, Numbered doubted, Duration patience) {
         var before = new HashMap<String, Pulse>();
         for (long look = 0; look <= patience.dividedBy(LOOK_INTERVAL); look++) {
@@ -165,7 +165,7 @@ final class CopiedBucket {
                         .formatted(address, witness.bucket().url()));
     }
 
-    private static void pause(Duration time) {
+    static void pause(Duration time) {
         try {
             Thread.sleep(time);
         } catch (InterruptedException e) {

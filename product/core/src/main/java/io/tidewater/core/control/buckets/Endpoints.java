@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /**
  * Where the buckets that a cluster began with are reached. A current copy of a bucket has the original's very bytes, so only
  * this tells a mix of the two: some buckets are where nodes have reached them before, and others are not. Another route
- * to the same bucket looks like that too, but shows the heartbeats of running nodes. Methods block.
+ * to the same bucket looks like that too, but running nodes read what is written by it. Methods block.
  */
 public final class Endpoints {
     private static final int DIGITS = 8;
@@ -53,7 +53,7 @@ public final class Endpoints {
         return String.join("-", hashes);
     }
 
-    /** Writes nothing. */
+    /** It writes only an {@link Echo}'s call, and only by a new route that shows a running node. */
     public void requireUnmixed() {
         if (buckets.size() == 1) {
             return;
@@ -75,9 +75,7 @@ public final class Endpoints {
     }
 
     private void requireNoMixWith(List<String> earlier, Set<Integer> watched) {
-        List<CopiedBucket.Numbered> all = IntStream.range(0, hashes.size())
-                .mapToObj(number -> new CopiedBucket.Numbered(number, buckets.get(number)))
-                .toList();
+        List<CopiedBucket.Numbered> all = numbered();
         List<CopiedBucket.Numbered> unmoved = all.stream()
                 .filter(bucket -> hashes.get(bucket.number()).equals(earlier.get(bucket.number())))
                 .toList();
@@ -88,8 +86,19 @@ public final class Endpoints {
         }
     }
 
+    private List<CopiedBucket.Numbered> numbered() {
+        return IntStream.range(0, buckets.size())
+                .mapToObj(number -> new CopiedBucket.Numbered(number, buckets.get(number)))
+                .toList();
+    }
+
+    /** For a running node: lets others prove their routes, until the result is closed. */
+    public AutoCloseable answerCalls() {
+        return new Echo(buckets.size() == 1 ? List.of() : numbered());
+    }
+
     private static void requireInUse(CopiedBucket.Numbered unmoved, CopiedBucket.Numbered moved) {
-        if (!CopiedBucket.seesNodeInBoth(unmoved, moved, WATCH)) {
+        if (!CopiedBucket.seesNodeInBoth(unmoved, moved, WATCH) || !Echo.isHeard(unmoved, moved)) {
             throw moved.bucket()
                     .unfit(
                             "is a copy, or has moved: nodes have reached it at another endpoint, beside other buckets that are"
