@@ -17,13 +17,15 @@ from typing import Any
 import pyarrow as pa
 import pytest
 import tidewater
-from pyspark import TaskContext
+from pyspark import TaskContext, inheritable_thread_target
+from pyspark.errors import StreamingQueryException
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
 
 from conftest import running
 from engines import EVERY_TYPE, FULL_ROW, NULL_ROW, ids_of, recipe, rows_of
 from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, SecuredCluster, wait_for_start, wait_until
+from known import known, the_fault
 from spark_cluster import SETTINGS, Spark
 from test_backup import held_at
 from test_stopped_table_restores import MONDAY, reads_rows, restore
@@ -309,6 +311,60 @@ def test_once_takes_no_new_querys_batches_for_those_of_one_whose_folder_was_dele
     client.delete_transaction("web.renumbered", client.list_transactions("web.renumbered")[0].name)
     run(1)
     assert ids_of(client, "web.renumbered") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "glued",
+        "pooled",
+        "inherited",
+        pytest.param("unrelated", marks=known("N692: neither the thread nor the frame tells of the query")),
+    ],
+)
+def test_once_knows_a_new_query_however_its_batch_is_written(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, way: str
+) -> None:
+    table = f"web.{way}"
+    secured.create(table, "id long")
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        if way == "glued":
+            return write(frame, once=f"clicks_v2{epoch}").save(table)
+        rows = frame.select("id") if way == "pooled" else spark.range(1)
+        save: Any = write(rows, once=f"clicks-{epoch}").save
+        with ThreadPoolExecutor() as pool:
+            pool.submit(inheritable_thread_target(spark)(save) if way == "inherited" else save, table).result()
+
+    run_new_query(spark, tmp_path / "first", store)
+    assert ids_of(client, table) == [0]
+
+    failure = ""
+    try:
+        run_new_query(spark, tmp_path / "second", store)
+    except StreamingQueryException as refusal:
+        failure = str(refusal)
+    with the_fault():
+        assert "from another query" in failure
+
+
+def test_once_lets_a_new_query_repeat_a_text_without_the_batchs_id(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.repeated", "id long")
+
+    for folder in ("first", "second"):
+        run_new_query(spark, tmp_path / folder, lambda frame, _: write(frame, once="monday").save("web.repeated"))
+
+    assert ids_of(client, "web.repeated") == [0]
+
+
+def run_new_query(spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None]) -> None:
+    (folder / "source").mkdir(parents=True)
+    (folder / "source/0.json").write_text('{"id": 0}')
+    files = spark.readStream.schema("id long").json(str(folder / "source"))
+    writer = files.writeStream.foreachBatch(store).trigger(availableNow=True)
+    writer.start(checkpointLocation=str(folder / "checkpoint")).awaitTermination()
 
 
 def test_once_does_not_take_a_half_restored_table_for_one_that_has_the_write(

@@ -5,7 +5,6 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
 import java.util.UUID;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
@@ -39,10 +38,13 @@ record BatchCommit(
 
     @Override
     public void commit(WriterCommitMessage[] messages) {
-        Once note = once == null
-                ? new Once("spark/" + UUID.randomUUID(), null)
-                : Once.of(once, localProperty("streaming.sql.batchId"));
-        String query = localProperty("sql.streaming.queryId");
+        Once note = new Once("spark/" + UUID.randomUUID(), null);
+        String query = null;
+        if (once != null) {
+            RunningEpoch epoch = RunningEpoch.find();
+            note = Once.of(once, epoch.number());
+            query = epoch.queryThatNumbers(once);
+        }
         try (Tidewater client = target.connect()) {
             // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
             var holder = new Holder(client, target.table(), note.name());
@@ -66,10 +68,6 @@ record BatchCommit(
                 }
             }
         }
-    }
-
-    private static @Nullable String localProperty(String name) {
-        return SparkSession.active().sparkContext().getLocalProperty(name);
     }
 
     /** Failing here would have the caller write stored rows again. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table notes that it has the write with some text. Most texts get a transaction's name of their own. Those of a query's
- * epochs would use the names up, so they share one, whose cursor has a bit for each, and then the id of the first query to write one.
+ * epochs would use the names up, so they share one, whose cursor has a bit for each. A cursor ends in the id of the first query, if any,
+ * to write a text that holds its epoch's number.
  *
  * @param bit is null if the name is this write's alone
  */
@@ -21,7 +22,7 @@ record Once(String name, @Nullable Integer bit) {
     /** Leading zeros stay with the text, so no two texts give the same name and bit. */
     private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,17}|0(?![0-9])");
 
-    /** @param epoch the one that the writing thread is running, if it belongs to a query */
+    /** @param epoch the one that the write is part of, if it belongs to a query */
     static Once of(String text, @Nullable String epoch) {
         return NUMBER.matcher(text)
                 .results()
@@ -59,12 +60,12 @@ record Once(String name, @Nullable Integer bit) {
     /** A new query counts its epochs from 0 again, so the same text may stand for other rows. */
     boolean isFromAnotherQuery(@Nullable String cursor, @Nullable String query) {
         String first = queryOf(cursor);
-        return bit != null && isIn(cursor) && first != null && query != null && !first.equals(query);
+        return isIn(cursor) && first != null && query != null && !first.equals(query);
     }
 
     String addedTo(@Nullable String cursor, @Nullable String query) {
         if (bit == null) {
-            return "done";
+            return query == null ? "done" : "done " + query;
         }
         BitSet bits = cursor == null ? new BitSet() : bitsOf(cursor);
         bits.set(bit);
