@@ -13,3 +13,5 @@ The second condition stays because transforms such as `Flatten` also turn nulls 
 
 **Tests.** In `SinkTest`, `aMovedDefaultIsStoredBesideANullThatTheConverterKept` and `aMovedDefaultIsStoredThoughATransformDroppedTheNullThatTheConverterKept` failed before.
 So did `test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do`, on a real worker.
+
+That second condition was too weak, and [N691](n691-kafka-transforms-put-defaults-in.md) replaced it.

@@ -19,35 +19,23 @@ import org.jspecify.annotations.Nullable;
  * value of another kind as zero, false or null, drops the sign of a zero, and replaces a null by its field's default.
  */
 final class DeclaredJson {
-    /** What becomes of a null whose field has a default. */
-    enum Nulls {
-        /** The connector has said. */
-        AS_CHOSEN,
-        /** The converter keeps it, though a transform may not. */
-        KEPT,
-        REPLACED
-    }
-
-    private final Nulls nulls;
+    private final boolean mayHideNulls;
 
     /** In the record's bytes, some field that has a default is null, and should stay so. */
     private boolean hasNull;
 
-    /** There, some field has its default, or is left out. */
-    private boolean hasDefault;
-
     private boolean hasNegativeZero;
 
-    private DeclaredJson(Nulls nulls) {
-        this.nulls = nulls;
+    private DeclaredJson(boolean mayHideNulls) {
+        this.mayHideNulls = mayHideNulls;
     }
 
     /** Throws unless the payload fits its schema. */
-    static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, Nulls nulls) {
-        var json = new DeclaredJson(nulls);
+    static Map<?, ?> restore(Schema schema, Map<?, ?> values, Map<?, ?> envelope, Conversion conversion) {
+        var json = new DeclaredJson(conversion.mayHideNulls());
         json.check(envelope.get("schema"), envelope.get("payload"));
         return json.hasNull || json.hasNegativeZero
-                ? json.restoreMembers(schema, values, envelope.get("payload"))
+                ? json.restoreMembers(schema, values, conversion.move(envelope.get("payload")))
                 : values;
     }
 
@@ -56,12 +44,9 @@ final class DeclaredJson {
             return;
         }
         if (value == null) {
-            hasNull |= nulls != Nulls.AS_CHOSEN
-                    && schema.get("default") != null
-                    && Boolean.TRUE.equals(schema.get("optional"));
+            hasNull |= mayHideNulls && schema.get("default") != null && Boolean.TRUE.equals(schema.get("optional"));
             return;
         }
-        hasDefault |= value.equals(schema.get("default"));
         hasNegativeZero |= isNegativeZero(value);
         String type = String.valueOf(schema.get("type"));
         if (!fits(type, schema.get("name"), value)) {
@@ -97,7 +82,6 @@ final class DeclaredJson {
                 check(field, members.get(name));
             } else {
                 ((Map<String, @Nullable Object>) members).put(name, field.get("default"));
-                hasDefault |= field.get("default") != null;
             }
         } catch (BadRowException bad) {
             throw bad.within(name);
@@ -143,13 +127,14 @@ final class DeclaredJson {
                 && value != null
                 && schema.isOptional()
                 && Objects.deepEquals(value, ConnectTypes.valueOf(schema, schema.defaultValue()))) {
-            if (!found && !(nulls == Nulls.KEPT && hasDefault)) {
+            if (!found) {
                 throw new BadRowException(
-                        "this default may stand for a null. In the connector, name value.converter and set "
-                                + SinkSettings.REPLACE_NULL + " to false");
+                        "this default may stand for a null. In the connector, name value.converter, and set "
+                                + Conversion.REPLACE_NULL + " to false for it and each transform that has the setting."
+                                + " Flatten has none, so rename no field beside it");
             }
             if (original == null) {
-                return found ? null : value;
+                return null;
             }
         }
         if (isNegativeZero(original) && (Objects.equals(value, 0.0) || Objects.equals(value, 0f))) {

@@ -31,7 +31,7 @@ final class OriginalJson {
     private OriginalJson() {}
 
     /** Gives the values as the record's bytes have them, if those are JSON. */
-    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, DeclaredJson.Nulls nulls) {
+    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, Conversion conversion) {
         if (!(Originals.of(record).<Object>map(original -> original.value()).orElse(null) instanceof byte[] bytes)) {
             return values;
         }
@@ -54,7 +54,7 @@ final class OriginalJson {
                 throw new BadRowException("more follows its JSON object. Send each row as a record of its own");
             }
             return hasSchema && object != null
-                    ? DeclaredJson.restore(record.valueSchema(), values, object, nulls)
+                    ? DeclaredJson.restore(record.valueSchema(), values, object, conversion)
                     : json.restoreMembers(values, original);
         } catch (IOException anotherFormat) {
             return values;

@@ -167,16 +167,6 @@ final class SinkSettings extends AbstractConfig {
         return originals().get(connectSetting) != null;
     }
 
-    /** Connect ignores a connector's settings for a converter that the connector does not name. */
-    DeclaredJson.Nulls nulls(Host host) {
-        boolean wantsDefaults =
-                String.valueOf(originals().get(REPLACE_NULL)).strip().equalsIgnoreCase("true");
-        if (wantsDefaults || (states(REPLACE_NULL) && states("value.converter"))) {
-            return DeclaredJson.Nulls.AS_CHOSEN;
-        }
-        return host.keepsNulls() ? DeclaredJson.Nulls.KEPT : DeclaredJson.Nulls.REPLACED;
-    }
-
     boolean toleratesErrors() {
         return String.valueOf(originals().get("errors.tolerance")).strip().equalsIgnoreCase("all");
     }

@@ -32,6 +32,12 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.transforms.ExtractField;
+import org.apache.kafka.connect.transforms.Flatten;
+import org.apache.kafka.connect.transforms.InsertField;
+import org.apache.kafka.connect.transforms.ReplaceField;
+import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -641,6 +647,25 @@ class SinkTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N693: it looks like a topic made again", withExceptions = MultipleFailuresError.class)
+    void aResetDoublesNothingOnAMirrorThatHasHadNoNewRecord() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        topic.makeAgain();
+        topic.cluster = "second";
+        topic.writeIds(0, 5);
+        topic.setOffset(5);
+        worker().catchUp();
+
+        topic.resetOffset();
+        worker().catchUp();
+
+        List<Long> ids = ids(table);
+        assertThat(ids).containsAll(upTo(5));
+        assertSoftly(fault -> fault.assertThat(ids).doesNotHaveDuplicates());
+    }
+
+    @Test
     void aGapThatAResetCouldNotFillStopsNoTask() {
         client.createTable(table, "id long");
         topic.write(Map.of("id", 0, "url", "/"));
@@ -707,6 +732,93 @@ class SinkTest {
         worker().catchUp();
 
         assertThat(client.scan(table).readAll().rows().getFirst()).containsEntry("a", 7L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"worker", "connector", "neither"})
+    void aNullStaysBehindFlatten(String keeper) {
+        List<String> settings = writeTransformed(keeper, "Flatten delimiter=_ replace.null.with.default=false");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        assertThat(valuesOf("s_a", "s_b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"worker", "connector", "neither"})
+    void aNullStaysBehindExtractFieldAndInsertField(String keeper) {
+        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "InsertField topic.field=t");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        assertThat(valuesOf("a", "b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"worker", "connector"})
+    void aRenamedDefaultIsRefusedIfATransformMayHavePutItIn(String keeper) {
+        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:c");
+
+        assertThatThrownBy(worker(settings.toArray(String[]::new))::catchUp)
+                .hasStackTraceContaining("may stand for a null");
+    }
+
+    @Test
+    void aRenamedDefaultIsStoredIfEveryStepKeepsNulls() {
+        List<String> settings = writeTransformed(
+                "connector", "ExtractField field=s", "ReplaceField renames=a:c replace.null.with.default=false");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        assertThat(valuesOf("c", "b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
+    }
+
+    private List<String> valuesOf(String first, String second) {
+        return client.scan(table).readAll().rows().stream()
+                .map(row -> row.get(first) + " " + row.get(second))
+                .toList();
+    }
+
+    /** Sends nulls and defaults through Kafka's own transforms, each a name and its settings, and gives the connector's settings. */
+    private List<String> writeTransformed(String keeper, String... transforms) {
+        var settings = new ArrayList<>(List.of(transforms.length == 1 ? "transforms=0" : "transforms=0, 1"));
+        if (keeper.equals("connector")) {
+            settings.addAll(List.of("value.converter=JsonConverter", SinkSettings.REPLACE_NULL + "=false"));
+        }
+        topic.keepsNulls = keeper.equals("worker");
+        var chain = new ArrayList<Transformation<SinkRecord>>();
+        for (String transform : transforms) {
+            List<String> words = List.of(transform.split(" "));
+            Transformation<SinkRecord> step = switch (words.getFirst()) {
+                case "Flatten" -> new Flatten.Value<>();
+                case "ExtractField" -> new ExtractField.Value<>();
+                case "InsertField" -> new InsertField.Value<>();
+                default -> new ReplaceField.Value<>();
+            };
+            var own = new HashMap<>(Map.of("type", step.getClass().getName()));
+            words.stream().skip(1).map(word -> word.split("=", 2)).forEach(pair -> own.put(pair[0], pair[1]));
+            own.forEach((name, value) -> settings.add("transforms." + chain.size() + "." + name + "=" + value));
+            step.configure(own);
+            chain.add(step);
+        }
+        var converter = new JsonConverter();
+        converter.configure(Map.of("replace.null.with.default", keeper.equals("neither")), false);
+        String number = "'type': 'int64', 'optional': true, 'default': 7";
+        String inner = "{'field': 's', 'type': 'struct', 'fields': [{'field': 'a', %s}, {'field': 'b', %s}]}"
+                .formatted(number, number);
+        for (String members : List.of("'a': null, 'b': 7", "'a': null, 'b': 0", "'a': 7, 'b': null")) {
+            byte[] bytes = "{'schema': {'type': 'struct', 'fields': [%s]}, 'payload': {'s': {%s}}}"
+                    .formatted(inner, members)
+                    .replace('\'', '"')
+                    .getBytes(StandardCharsets.UTF_8);
+            var converted = converter.toConnectData("clicks", bytes);
+            var record = new SinkRecord("clicks", 0, null, null, converted.schema(), converted.value(), 0);
+            for (Transformation<SinkRecord> step : chain) {
+                record = step.apply(record);
+            }
+            topic.write(record.value(), bytes);
+        }
+        return settings;
     }
 
     private void writeExtracted(boolean replacesNulls, String payload) {
