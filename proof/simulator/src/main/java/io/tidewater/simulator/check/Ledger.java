@@ -139,8 +139,9 @@ public final class Ledger {
             // The base table may have lost a version, whose rows the tablets still hold.
             batch.readFromBaseAt = NEVER;
             if (batch.rows == 0) {
-                // A tablet that had heard of an undone drop comes back without its streams.
-                boolean mayBeGone = batch.acknowledgedAt >= firstLostStep || mayBeDropped(tableId);
+                // The home's loss undoes a drop. Another tablet that had heard of it comes back without streams.
+                boolean mayBeGone = batch.acknowledgedAt >= firstLostStep
+                        || (batch.session.tablet != 0 && condemned.contains(tableId));
                 batch.lostAt = mayBeGone ? world.steps() : batch.lostAt;
             } else if (batch.storedAt == NEVER) {
                 // If it was acknowledged, that was after a drop which the loss has undone.
