@@ -2,7 +2,7 @@
 
 import time
 
-from frail import FrailCluster, position_in
+from frail import FrailCluster, StoreRequest, behave, position_in
 from harness import wait_until
 from repairs import await_heartbeats
 
@@ -67,12 +67,22 @@ def test_files_that_the_base_table_took_from_a_lost_log_are_not_swept(frail: Fra
 
 
 def test_a_table_that_loses_all_that_a_snapshot_left_out_is_named_and_merges_on(frail: FrailCluster) -> None:
+    firsts: dict[str, str] = {}
+
+    def refuse_later_snapshots(request: StoreRequest) -> int | None:
+        """The next one would follow within seconds, and leave nothing out."""
+        folder = request.path.rpartition("/")[0]
+        is_snapshot = request.method == "PUT" and folder.endswith("/snapshots")
+        return 503 if is_snapshot and firsts.setdefault(folder, request.path) != request.path else None
+
+    frail.proxy.mischief = refuse_later_snapshots
     frail.start_nodes("--pack-interval", "1s")
     frail.run("table", "create", TABLE, "--columns", "note string")
     append(frail, "lost")
     shard = f"shards/{frail.json('status', TABLE)['tablets'][0]['shard']}/"
     wait_until(lambda: frail.keys(f"{shard}snapshots/"), "a snapshot")
     frail.kill_nodes()
+    frail.proxy.mischief = behave
     position = position_in(frail.keys(f"{shard}snapshots/")[-1])
     for key in frail.keys(f"{shard}log/"):
         if position_in(key) > position:
