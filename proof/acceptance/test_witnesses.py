@@ -166,10 +166,24 @@ def test_a_child_owes_nothing_that_its_parent_was_refused_for_on_a_siblings_evid
     assert len(notes(frail)) == 30
 
 
-def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(frail: FrailCluster) -> None:
+@pytest.mark.parametrize("since", ["nothing", "rows", "a split"])
+def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(frail: FrailCluster, since: str) -> None:
     lose_a_row_without_trace(frail)
+    later = [] if since == "nothing" else ["later"] * 5
+    if later:
+        disk = frail.directory / "0"
+        aside = disk.rename(frail.directory / "aside")
+        frail.start_nodes(*NO_PACKS)
+        writer = Writer(frail)
+        for note in later:
+            writer.append(note)
+        if since == "a split":
+            frail.run("shard", "split", *shards_of(frail), "--yes")
+        stop_nodes(frail)
+        shutil.rmtree(disk)
+        aside.rename(disk)
     own = frail.json("manifest", TABLE, "--store", "s3://lake/frail")["tablets"][0]["shard"]
-    other = "001" if own == "000" else "000"
+    other = "001" if own.startswith("000") else "000"
     frail.on_object("PUT", f"shards/{other}/marks/{other}/{999:012}", b"")
     assert frail.json("accept-loss", "--yes")["tables"] == []
 
@@ -181,7 +195,7 @@ def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(frail: Fr
     assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
     frail.start_nodes()
     Writer(frail).append("new")
-    assert notes(frail) == ["kept", "new"]
+    assert notes(frail) == ["kept", *later, "new"]
 
 
 def test_an_old_damaged_swapped_or_foreign_disk_raises_no_alarm(frail: FrailCluster) -> None:

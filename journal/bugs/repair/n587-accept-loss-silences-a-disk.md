@@ -11,6 +11,6 @@ Noting the whole logs, and not the short ones, leaves the repairs of 0.3 excused
 
 **Cost.** Such a loss takes a second `accept-loss`. Each run leaves one empty object for each shard.
 
-**Left.** By the code, a landmark is still excused if another node had filled its position again before the repair.
+**A log that another node had carried on** was still excused at first, since it ended beyond the landmark. The claims outlast a repair, so any note of the shard, an ancestor or a descendant now counts if they show that the log lacks the landmark.
 
-**Test.** `test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another` failed before.
+**Test.** `test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another` failed before, and its case with later rows until the second fix.

@@ -147,6 +147,12 @@ public final class Keys {
         return foundWholeIn(shard) + shard.name() + "/" + incarnation + "/";
     }
 
+    /** Whether a note in that folder is of the shard, an ancestor or a descendant. */
+    public static boolean isFoundWholeFor(String key, ShardId shard) {
+        String noted = key.substring(foundWholeIn(shard).length()).split("/", -1)[0];
+        return noted.startsWith(shard.name()) || shard.name().startsWith(noted);
+    }
+
     /** One shard's marks, in either kind of folder. */
     public static String marksOf(String folder, String shard) {
         return folder + shard + "/";

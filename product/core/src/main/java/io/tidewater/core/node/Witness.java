@@ -40,8 +40,10 @@ final class Witness {
     private enum Finding {
         PASSED,
         SHORT,
-        /** The log lacks it, and a loss has been accepted since. */
+        /** A loss has been accepted since, and the claims do not show that the log lacks it. */
         MENDED,
+        /** The log lacks it, and a loss has been accepted since. */
+        MENDED_WITHOUT,
         /** The log has gone on without the landmark, so putting objects back cannot mend it. */
         FORKED
     }
@@ -92,8 +94,7 @@ final class Witness {
                         .thenCompose(
                                 found -> found == Finding.PASSED ? Futures.completed(found) : examine(shard, landmark))
                         .thenCompose(found -> unlessAccepted(found, shard, landmark))
-                        .thenCompose(found ->
-                                found == Finding.MENDED ? judgeRepair(shard, landmark) : Futures.completed(found)))
+                        .thenCompose(found -> judgeRepair(found, shard, landmark)))
                 .thenCompose(
                         found -> found == Finding.PASSED ? Futures.completed(true) : report(shard, recalled, found))
                 .exceptionally(failure -> {
@@ -159,20 +160,22 @@ final class Witness {
                 ? Futures.completed(found)
                 : env.store()
                         .find(Keys.ended(0, shard, landmark.incarnation()))
-                        .thenApply(ended -> ended.isPresent() ? Finding.MENDED : found);
+                        .thenApply(ended -> ended.isPresent() ? Finding.MENDED_WITHOUT : found);
     }
 
     /** The operator has not accepted the loss of a log that the repair took for whole. It may have lost a split too. */
-    private CompletableFuture<Finding> judgeRepair(ShardId shard, Landmark landmark) {
-        List<String> notes = Stream.concat(Stream.of(shard), ancestorsOf(shard))
-                .map(noted -> Keys.foundWhole(noted, landmark.incarnation()))
-                .toList();
+    private CompletableFuture<Finding> judgeRepair(Finding found, ShardId shard, Landmark landmark) {
+        if (found != Finding.MENDED && found != Finding.MENDED_WITHOUT) {
+            return Futures.completed(found);
+        }
         return env.store()
                 .list(Keys.foundWholeIn(shard))
                 .thenApply(keys -> keys.stream()
-                                .anyMatch(key -> notes.stream().anyMatch(key::startsWith)
-                                        && !key.endsWith("/")
-                                        && Keys.numberIn(key) < landmark.position())
+                                .filter(key -> !key.endsWith("/") && Keys.isFoundWholeFor(key, shard))
+                                .filter(key ->
+                                        Keys.numberIn(key.substring(0, key.lastIndexOf('/'))) == landmark.incarnation())
+                                .anyMatch(key ->
+                                        found == Finding.MENDED_WITHOUT || Keys.numberIn(key) < landmark.position())
                         ? Finding.FORKED
                         : Finding.PASSED);
     }
@@ -204,12 +207,12 @@ final class Witness {
                 .thenApplyAsync(
                         bytes -> {
                             Snapshot state = Snapshot.decode(key, bytes);
+                            boolean passed =
+                                    new ClaimHistory(state.lineage()).includes(landmark.origin(), state.position());
                             if (state.incarnation() > landmark.incarnation()) {
-                                return Finding.MENDED;
+                                return passed ? Finding.MENDED : Finding.MENDED_WITHOUT;
                             }
-                            return new ClaimHistory(state.lineage()).includes(landmark.origin(), state.position())
-                                    ? Finding.PASSED
-                                    : Finding.FORKED;
+                            return passed ? Finding.PASSED : Finding.FORKED;
                         },
                         env.chores());
         lastReading = judged.exceptionally(_ -> Finding.PASSED);

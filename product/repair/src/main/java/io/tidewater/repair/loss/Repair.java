@@ -266,14 +266,9 @@ public final class Repair {
     }
 
     private CompletableFuture<Void> forgetThatItWasWhole(ShardId shard) {
-        String folder = Keys.foundWholeIn(shard);
-        return store.list(folder)
+        return store.list(Keys.foundWholeIn(shard))
                 .thenCompose(keys -> store.delete(keys.stream()
-                        .filter(key -> {
-                            String noted = key.substring(folder.length()).split("/", -1)[0];
-                            return noted.startsWith(shard.name())
-                                    || shard.name().startsWith(noted);
-                        })
+                        .filter(key -> Keys.isFoundWholeFor(key, shard))
                         .toList()));
     }
 
