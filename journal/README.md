@@ -247,6 +247,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A reading of the tests that changed with the placer, the relay, credit and the segmented log](decisions/testing/reading-of-the-tests-for-overload-and-segments.md)
 - [A reading of the tests that changed with removals and the speed work](decisions/testing/reading-of-the-tests-for-removals-and-speed.md)
+- [A reading of the tests that the last fixes of 0.4 changed](decisions/testing/reading-of-the-tests-of-the-last-fixes-of-0.4.md)
 - [A reading of the tests that the fixes of 0.4 changed](decisions/testing/reading-of-the-tests-that-0.4-changed.md)
 - [A second reading of the tests that changed with format 3](decisions/testing/second-reading-of-format-3s-tests.md)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
@@ -400,6 +401,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N402: A node that started without the first bucket fell back to level 3](bugs/control/n402-a-spare-record-kept-the-old-level.md)
 - [N494: After `bucket-moved`, a node with the former endpoints wrote into the retired bucket](bugs/control/n494-retired-bucket-still-accepted.md)
 - [N496: Nodes that reached one bucket by two host names were refused](bugs/control/n496-two-routes-to-one-bucket.md)
+- [N652: A live replica of one bucket passed for another route to it](bugs/control/n652-live-replica-passes-for-a-route.md)
 - [A node started with a key or a name by which nobody could connect](bugs/control/node-starts-unreachable.md)
 - [Sound shards waited 30 s behind a claim that the store refused](bugs/control/rescue-waits-for-a-refused-claim.md)
 - [After K21's fix, a node that came back to a busy cluster got no shard](bugs/control/returning-node-gets-nothing.md)
@@ -647,9 +649,13 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N615: The Kafka sink takes an offset that was set before a restore for the operator's answer to it](bugs/clients/n615-kafka-offset-set-before-a-restore.md)
 - [N621: Old times in a Polars frame moved by up to 30 s](bugs/clients/n621-polars-times-lose-an-offsets-seconds.md)
 - [N644: Python's `flush()` could return before the last batch's future was done](bugs/clients/n644-flush-outran-the-last-future.md)
-- [N671: The fix of N566 refused Series of complete dicts](bugs/clients/n671-series-with-a-derived-index-is-refused.md)
-- [N672: A Java thread that closed its writer in `finally` still gave exit 0 (partly open)](bugs/clients/n672-java-thread-with-finally-exits-0.md)
+- [N671, N679: The fix of N566 refused Series of complete dicts](bugs/clients/n671-series-with-a-derived-index-is-refused.md)
+- [N672: A Java thread that closed its writer in `finally` still gave exit 0](bugs/clients/n672-java-thread-with-finally-exits-0.md)
 - [N673: The JVM's exit overtook a thread that a stream's failure was ending](bugs/clients/n673-the-exit-overtakes-a-dying-thread.md)
+- [N678: A failure that only ended a callback of asyncio's loop gave exit 0](bugs/clients/n678-loop-callback-exits-0.md)
+- [N691: Behind `Flatten` or `InsertField`, the Kafka sink stored a null as its field's default](bugs/clients/n691-kafka-transforms-put-defaults-in.md)
+- [N692: Spark's `once` still skipped a new query's batches from another thread, or if the id followed a digit](bugs/clients/n692-spark-once-from-a-thread.md)
+- [N693: A reset on a Kafka mirror doubles the rows of a partition or table that has had no record there](bugs/clients/n693-kafka-reset-on-a-quiet-mirror.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -723,9 +729,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A numbered copy loaded twice once its folder was gzipped (N389)](bugs/loading/n389-gzipped-numbered-copy.md)
 - [A CSV file without a header lost its first row (N514)](bugs/loading/n514-first-row-taken-for-a-header.md)
 - [Two numbered files without rows were refused as copies (N515)](bugs/loading/n515-empty-files-taken-for-copies.md)
-- [N562: A tab-separated file of one text column was stored with its index in each value](bugs/loading/n562-one-column-tsv-keeps-its-index.md)
+- [N562, N677: A tab-separated file of one text column was stored with its index in each value](bugs/loading/n562-one-column-tsv-keeps-its-index.md)
 - [N564: A load left out a pandas index of ids (partly open)](bugs/loading/n564-pandas-index-of-ids-is-dropped.md)
 - [N565: With `--date-order`, a CSV file without a header lost its first row](bugs/loading/n565-headerless-csv-with-date-order.md)
+- [N674, N675: A header of months was refused, and more first rows were lost (partly open)](bugs/loading/n674-n675-months-and-first-rows.md)
+- [N676: A pandas index of ids was still lost in three ways](bugs/loading/n676-index-of-ids-is-still-lost.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -876,6 +884,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N586: After its `runs/` entry was lost, a backup succeeded and restored only some tables](bugs/repair/n586-stale-notes-hide-tables.md)
 - [N587: `accept-loss` silenced a node's disk about a loss that it had never named](bugs/repair/n587-accept-loss-silences-a-disk.md)
 - [N643: a slow backup run deleted files of the last backup](bugs/repair/n643-a-superseded-run-passed-for-the-last.md)
+- [N651: After a split shard's lost objects were put back, its quieter child stayed shut](bugs/repair/n651-put-back-parent-shuts-a-child.md)
+- [N653: `restore --table` started over with another table of the same name](bugs/repair/n653-restore-starts-over-with-another-table.md)
+- [N654: A backup deleted a dropped table's only copies if its part of the index was lost](bugs/repair/n654-lost-index-part-then-a-drop.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)
@@ -911,6 +922,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K35: in CI the history check met few faults, and judged neither deletion nor waits](bugs/testing/k35-history-check-in-ci.md)
 - [The history check wanted uploads deleted that the guarantees let stay](bugs/testing/late-uploads-failed-the-history-check.md)
 - [N461: the simulator now and then failed a restore that was rightly refused](bugs/testing/n461-restore-that-changed-backups.md)
+- [N548: The history check's search for erased rows could spare every file](bugs/testing/n548-the-erasure-check-spared-every-file.md)
+- [N549: A test of a lost log could be too slow to lose anything](bugs/testing/n549-a-second-snapshot-beat-the-kill.md)
 - [N641: no test noticed a client that dialled without a budget](bugs/testing/n641-a-dial-budget-that-no-test-held.md)
 - [N642: the spread fixture sometimes had a row too many in its base tables](bugs/testing/n642-a-fixture-that-was-published-early.md)
 - [N645: the simulator wanted a cursor back from a tablet that had been dropped](bugs/testing/n645-an-empty-batch-of-an-undone-drop.md)

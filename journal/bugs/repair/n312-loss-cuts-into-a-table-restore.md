@@ -19,7 +19,7 @@ A whole restore names each half-restored table. It asks for no `--yes` for one, 
 
 **A deleted transaction.** Nothing showed the tear if the `restore-` transaction was deleted and a tablet then lost its creation. Now the last such transaction of a table of several tablets cannot be deleted.
 Stopping the streams of every tablet that loses its creation was rejected, since most tables were never restored.
-`test_no_user_makes_or_removes_the_sign_of_a_restore` failed before. It replaces an expected failure that wrote the deletion straight into a log.
+`test_no_user_makes_or_removes_the_sign_of_a_restore` failed before. A node of 0.3 still allows the deletion, so that expected failure stays, at level 3.
 
 **Left.** At level 3, nothing shows a home's loss of the transaction's opening, if the other tablets have only keys of posts and have taken rows since. What remains then is just what an ordinary table leaves.
 `TornRestoreTest` has that as an expected failure.
