@@ -4,6 +4,8 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -106,19 +108,50 @@ final class DeclaredJson {
     }
 
     private Map<?, ?> restoreMembers(Schema schema, Map<?, ?> members, @Nullable Object original) {
-        Map<?, ?> originals = original instanceof Map<?, ?> map ? map : new LinkedHashMap<>();
+        Map<?, ?> originals = original instanceof Map<?, ?> map ? map : pairsOf(schema, original);
         var restored = new LinkedHashMap<@Nullable Object, @Nullable Object>();
         members.forEach((name, value) -> {
             Schema own = schema.type() == Schema.Type.STRUCT
                     ? schema.field((String) name).schema()
                     : schema.valueSchema();
             try {
-                restored.put(name, restoreValue(own, value, originals.containsKey(name), originals.get(name)));
+                Object key = plainKey(schema, name);
+                restored.put(name, restoreValue(own, value, originals.containsKey(key), originals.get(key)));
             } catch (BadRowException bad) {
                 throw bad.within(String.valueOf(name));
             }
         });
         return restored;
+    }
+
+    /** A map whose keys are not strings comes as a list of pairs. */
+    private static Map<?, ?> pairsOf(Schema schema, @Nullable Object original) {
+        var entries = new LinkedHashMap<@Nullable Object, @Nullable Object>();
+        if (schema.type() == Schema.Type.MAP && original instanceof List<?> pairs) {
+            for (Object element : pairs) {
+                if (element instanceof List<?> pair && pair.size() == 2) {
+                    entries.put(plainKey(schema, pair.get(0)), pair.get(1));
+                }
+            }
+        }
+        return entries;
+    }
+
+    /** Gives a number or a time the same form before and after the converter, which drops the sign of a zero. */
+    private static @Nullable Object plainKey(Schema map, @Nullable Object key) {
+        if (key instanceof LocalDate date) {
+            return date.toEpochDay();
+        } else if (key instanceof Instant time) {
+            return time.toEpochMilli();
+        } else if (key instanceof Number number) {
+            return switch (map.keySchema().type()) {
+                case INT8, INT16, INT32, INT64 -> (Object) number.longValue();
+                case FLOAT32 -> (Object) (number.floatValue() + 0f);
+                case FLOAT64 -> (Object) (number.doubleValue() + 0.0);
+                default -> key;
+            };
+        }
+        return key;
     }
 
     private @Nullable Object restoreValue(

@@ -511,6 +511,45 @@ class SinkTest {
         assertThat(client.scan(table).readAll().row(0).values()).hasToString("[0, -0.0, [0.0, -0.0], 1.5]");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "int32, plain, 1, 2",
+        "float, plain, 0.1, 2",
+        "boolean, plain, false, true",
+        "int32, org.apache.kafka.connect.data.Date, 1, 2",
+        "int64, org.apache.kafka.connect.data.Timestamp, 1, 2"
+    })
+    void aMapOfPairsKeepsItsNegativeZeroAndItsNull(String type, String name, String first, String second) {
+        writeDeclared(
+                "{'field': 'm', 'type': 'map', 'keys': {'type': '%s', 'name': '%s'},".formatted(type, name)
+                        + " 'values': {'type': 'double', 'optional': true, 'default': 3.0}}",
+                "'id': 0, 'm': [[%s, -0.0], [%s, null]]".formatted(first, second));
+
+        worker().catchUp();
+
+        var map = (Map<?, ?>) client.scan(table).readAll().rows().getFirst().get("m");
+        assertThat(map.values()).map(String::valueOf).containsExactlyInAnyOrder("-0.0", "null");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N701: the sink does not follow a new name", withExceptions = MultipleFailuresError.class)
+    void aRenamedZeroKeepsItsSign() {
+        String json =
+                "{'schema': {'type': 'struct', 'fields': [{'field': 'a', 'type': 'double'}]}, 'payload': {'a': -0.0}}";
+        Schema renamed =
+                SchemaBuilder.struct().field("b", Schema.FLOAT64_SCHEMA).build();
+        topic.write(new Struct(renamed).put("b", 0.0), json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+
+        worker(
+                        "transforms=r",
+                        "transforms.r.type=org.apache.kafka.connect.transforms.ReplaceField$Value",
+                        "transforms.r.renames=a:b")
+                .catchUp();
+
+        Object stored = client.scan(table).readAll().rows().getFirst().get("b");
+        assertSoftly(fault -> fault.assertThat(stored).hasToString("-0.0"));
+    }
+
     @Test
     void aNullDoesNotBecomeItsFieldsDefault() {
         String field = "{'field': 'v', 'type': 'int32', 'optional': true, 'default': 7}";
