@@ -656,6 +656,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N691: Behind `Flatten` or `InsertField`, the Kafka sink stored a null as its field's default](bugs/clients/n691-kafka-transforms-put-defaults-in.md)
 - [N692: Spark's `once` still skipped a new query's batches from another thread, or if the id followed a digit](bugs/clients/n692-spark-once-from-a-thread.md)
 - [N693: A reset on a Kafka mirror doubles the rows of a partition or table that has had no record there](bugs/clients/n693-kafka-reset-on-a-quiet-mirror.md)
+- [N701: The Kafka sink stored -0.0 as 0.0 in a declared map whose keys are not strings](bugs/clients/n701-kafka-negative-zero-in-pairs.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
