@@ -80,3 +80,28 @@ def test_a_true_key_that_does_not_fit_is_refused(tw: Client, dtype: Any, kind: s
 def test_but_labels_of_bands_are_left_out(tw: Client, dtype: Any) -> None:
     for labels in (pandas.cut([1, 3], [0, 1, 5], labels=["low", "high"]), [False, True]):
         assert stored(tw, {"v": "int64"}, dtype, pandas.Index(labels, name="v"))["clicks"] == [1, 2]
+
+
+@pytest.mark.parametrize("key", ["2024-01-01T10:00:00Z", "31/01/2024", 1_704_103_200])
+def test_a_whole_time_that_does_not_fit_is_refused(tw: Client, dtype: Any, key: Any) -> None:
+    with pytest.raises(TidewaterError, match='column "at"'):
+        stored(tw, {"at": "timestamp[us]"}, dtype, pandas.Index([key, key], name="at"))
+
+
+@pytest.mark.parametrize("key", ["Monday", "2024-01", "2024-W05", 202401])
+def test_but_a_part_of_one_is_left_out(tw: Client, dtype: Any, key: Any) -> None:
+    assert stored(tw, {"at": "timestamp[us]"}, dtype, pandas.Index([key, key], name="at"))["at"] == [None, None]
+
+
+@pytest.mark.parametrize(("kind", "label"), [("int64", "eu"), ("timestamp[us]", "31/01/2024")])
+def test_so_is_a_label_that_the_rows_hold_under_another_name(tw: Client, dtype: Any, kind: str, label: str) -> None:
+    table = tw.create_table(f"series.t{uuid4().hex}", {"source": kind, "label": "string"}).name
+    dtype = dtype if dtype is object else pandas.ArrowDtype(pa.struct({"label": pa.string()}))
+    index = pandas.Index([label, label], name="source")
+
+    with tw.stream(table, "job") as stream:
+        with pytest.raises(TidewaterError, match='column "source"'):
+            stream.append(pandas.Series([{"label": label}, {"label": "another"}], index, dtype))
+        stream.append(pandas.Series([{"label": label}] * 2, index, dtype))
+
+    assert tw.scan(table).to_arrow().to_pylist() == [{"source": None, "label": label}] * 2

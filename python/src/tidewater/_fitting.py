@@ -14,6 +14,7 @@ from decimal import Decimal
 from functools import cache, cached_property
 from itertools import chain
 from math import inf, isnan
+from numbers import Integral
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -99,6 +100,19 @@ class _Level(NamedTuple):
     def is_among(self, names: Iterable[Any]) -> bool:
         own = (self.name.strip().lower(), self.column.strip().lower())
         return any(str(name).strip().lower() in own for name in names)
+
+    def is_copied_in(self, series: Any) -> bool:
+        """Whether each row holds its value under another name, so that nothing is lost without this level."""
+        return all(
+            any(
+                isinstance(own, str | Integral) and own == value and not self.is_among([name])
+                for name, own in named_values(row) or ()
+            )
+            for part in (slice(1), slice(1, None))
+            for row, value in zip(
+                _frames.objects_of(series.iloc[part]), _frames.objects_of_pandas(self.values.iloc[part]), strict=True
+            )
+        )
 
 
 class Writer(Protocol):
@@ -265,8 +279,11 @@ class Fitter:
         """`groupby` names a key such as a month after the column that it came from, which takes no such value."""
         for name, values in _frames.named_levels_of(rows).items():
             if (field := _field_called(name, self.schema)) is not None:
-                if not _may_be_derived(values.dtype, field.type) or self._takes_any(field, values):
-                    yield _Level(name, field.name, values)
+                level = _Level(name, field.name, values)
+                if not (_may_be_derived(values, field.type) or level.is_copied_in(rows)) or self._takes_any(
+                    field, values
+                ):
+                    yield level
             elif self._writer is not None and (column := self._writer.column_for(name.strip().lower())):
                 yield _Level(name, column, values)
 
@@ -585,9 +602,18 @@ def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
     return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
 
 
-def _may_be_derived(dtype: Any, column: pa.DataType) -> bool:
-    """Labels and truth values may come from any column, and all but times from a column of times."""
-    return str(dtype) == "category" or dtype.kind == "b" or (pa.types.is_temporal(column) and dtype.kind != "M")
+def _may_be_derived(values: Any, column: pa.DataType) -> bool:
+    """Categories and truth values may come from any column, and all but whole times from a column of times."""
+    if str(values.dtype) == "category" or values.dtype.kind == "b":
+        return True
+    return pa.types.is_temporal(column) and not any(mapped(_is_whole_time, values.dropna()))
+
+
+def _is_whole_time(value: Any) -> bool:
+    """Text or a number has at least a day's three parts or eight digits, unlike `2024-01`."""
+    if isinstance(value, str | int | float | Integral):
+        return len(re.findall(r"\w+", str(value))) >= 3 or re.search(r"\d{8}", str(value)) is not None
+    return hasattr(value, "hour")
 
 
 def _with_levels(rows: list[Any], levels: list[_Level]) -> list[Any]:
