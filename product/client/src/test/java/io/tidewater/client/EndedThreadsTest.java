@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The JVM only prints an error that ends a thread. */
 @Timeout(120)
@@ -76,17 +77,34 @@ class EndedThreadsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"thread", "common pool"})
+    @ValueSource(strings = {"thread", "common pool", "reader of a future"})
     void itFailsTheJvmToo(String worker) throws Exception {
         assertThat(run(Job.class, worker))
                 .contains("Exception in thread", "may not be stored")
                 .endsWith("exit 1");
     }
 
+    /** As a parallel stream does, which passes on one error of many. */
+    @Test
+    @ExpectedToFail(value = "N726: the other worker's error counts as heard", withExceptions = AssertionError.class)
+    void aFailureOfTwoWorkersIsReportedThoughOneErrorIsDiscarded() throws Exception {
+        inThread(() -> {
+            workApart().exceptionally(discarded -> null).join();
+            CompletableFuture.runAsync(writer::flush, task -> new Thread(task).start())
+                    .join();
+        });
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
     private void work() {
         try (writer) {
             writer.append(ROW).join();
         }
+    }
+
+    private CompletableFuture<Void> workApart() {
+        return CompletableFuture.runAsync(this::work, task -> new Thread(task).start());
     }
 
     private void resume() {
@@ -106,6 +124,10 @@ class EndedThreadsTest {
             var job = new EndedThreadsTest();
             if (arguments[0].equals("thread")) {
                 inThread(job::work);
+                return;
+            }
+            if (arguments[0].equals("reader of a future")) {
+                inThread(() -> job.workApart().join());
                 return;
             }
             var begun = new CountDownLatch(1);

@@ -125,24 +125,27 @@ final class Stages {
     static void watchThisThread() {
         Thread current = Thread.currentThread();
         Thread.UncaughtExceptionHandler usual = current.getUncaughtExceptionHandler();
-        // The launcher fails for its own thread.
-        if (usual.getClass() != ThreadGroup.class || current.getName().equals("main")) {
+        if (usual.getClass() != ThreadGroup.class || isMain(current)) {
             return;
         }
         THREADS.add(current);
         current.setUncaughtExceptionHandler(new Watching(usual));
-        // The common pool's threads take no handler.
-        if (!(current.getUncaughtExceptionHandler() instanceof Watching)
-                && Thread.getDefaultUncaughtExceptionHandler() == null) {
+        // The common pool's threads take no handler, and a future may pass the error to any thread.
+        if (Thread.getDefaultUncaughtExceptionHandler() == null) {
             Thread.setDefaultUncaughtExceptionHandler(new Watching(ExitHook::print));
         }
+    }
+
+    /** The launcher fails for its own thread. */
+    private static boolean isMain(Thread thread) {
+        return thread.getName().equals("main");
     }
 
     private record Watching(Thread.UncaughtExceptionHandler usual) implements Thread.UncaughtExceptionHandler {
         @Override
         public void uncaughtException(Thread thread, Throwable thrown) {
             Thread.UncaughtExceptionHandler ofAll = Thread.getDefaultUncaughtExceptionHandler();
-            if (ofAll == null || ofAll instanceof Watching) {
+            if ((ofAll == null || ofAll instanceof Watching) && !isMain(thread)) {
                 noteSwallowed(thrown, new HashSet<>(), telling -> telling.onEndedThread.run());
             }
             usual.uncaughtException(thread, thrown);

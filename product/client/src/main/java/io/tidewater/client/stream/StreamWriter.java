@@ -363,9 +363,11 @@ public final class StreamWriter {
             ExitHook.failIfUncaught();
         } else if (!writers.inCallback()) {
             tellings++;
-            tellingsOn.merge(Thread.currentThread(), 1, Integer::sum);
+            Thread told = Thread.currentThread();
+            tellingsOn.merge(told, 1, Integer::sum);
             TidewaterException loss = unreported == null ? reported : unreported;
-            Stages.noteTelling(thrown, () -> noteSwallowed(loss, 1), this::noteReported, () -> noteEndedThread(loss));
+            Stages.noteTelling(
+                    thrown, () -> noteSwallowed(loss, 1), this::noteReported, () -> noteEndedThread(loss, told));
             Stages.watchThisThread();
             reported = loss;
             unreported = null;
@@ -373,11 +375,17 @@ public final class StreamWriter {
         }
     }
 
-    /** Nothing that this thread was told counts, since a {@code close} in a {@code finally} discards the error before it. */
-    private synchronized void noteEndedThread(@Nullable TidewaterException loss) {
-        Integer told = tellingsOn.remove(Thread.currentThread());
+    /**
+     * An error that was thrown at {@code first} ends this thread, which may be another. Nothing that either was told
+     * counts, since a {@code close} in a {@code finally} discards the error before it.
+     */
+    private synchronized void noteEndedThread(@Nullable TidewaterException loss, Thread first) {
+        int told = tellingsOn.getOrDefault(first, 0);
+        tellingsOn.remove(first);
+        told += tellingsOn.getOrDefault(Thread.currentThread(), 0);
+        tellingsOn.remove(Thread.currentThread());
         if (!turn.isPassed()) {
-            noteSwallowed(loss, told == null ? 0 : told);
+            noteSwallowed(loss, told);
         }
     }
 
