@@ -317,9 +317,11 @@ def test_once_takes_no_new_querys_batches_for_those_of_one_whose_folder_was_dele
     "way",
     [
         "glued",
+        "dated",
         "pooled",
         "inherited",
         pytest.param("unrelated", marks=known("N692: neither the thread nor the frame tells of the query")),
+        pytest.param("joined", marks=known("N725: a join has the session of its left side")),
     ],
 )
 def test_once_knows_a_new_query_however_its_batch_is_written(
@@ -329,9 +331,11 @@ def test_once_knows_a_new_query_however_its_batch_is_written(
     secured.create(table, "id long")
 
     def store(frame: DataFrame, epoch: int) -> None:
-        if way == "glued":
-            return write(frame, once=f"clicks_v2{epoch}").save(table)
+        if way in ("glued", "dated"):
+            return write(frame, once=f"clicks_v2{epoch}" if way == "glued" else f"2027-01-05-{epoch}").save(table)
         rows = frame.select("id") if way == "pooled" else spark.range(1)
+        if way == "joined":
+            rows = rows.join(frame, "id")
         save: Any = write(rows, once=f"clicks-{epoch}").save
         with ThreadPoolExecutor() as pool:
             pool.submit(inheritable_thread_target(spark)(save) if way == "inherited" else save, table).result()
@@ -352,11 +356,16 @@ def test_once_lets_a_new_query_repeat_a_text_without_the_batchs_id(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:
     secured.create("web.repeated", "id long")
+    texts = ["monday", "2027-01-05", "2027-01-10", "clicks_20270120", "2027-10", "2027-01-05T00:00:00", "week-05"]
+
+    def store(frame: DataFrame, _: int) -> None:
+        for text in texts:
+            write(frame, once=text).save("web.repeated")
 
     for folder in ("first", "second"):
-        run_new_query(spark, tmp_path / folder, lambda frame, _: write(frame, once="monday").save("web.repeated"))
+        run_new_query(spark, tmp_path / folder, store)
 
-    assert ids_of(client, "web.repeated") == [0]
+    assert ids_of(client, "web.repeated") == [0] * len(texts)
 
 
 def run_new_query(spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None]) -> None:

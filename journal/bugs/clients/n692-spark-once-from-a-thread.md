@@ -8,7 +8,7 @@
 
 **Test.** `test_spark.py::test_once_knows_a_new_query_however_its_batch_is_written` failed before, as `glued` and `pooled`.
 
-**Cost.** It uses Spark's internal `StreamExecution`, and falls back on the thread's properties. A new query that repeats a dated text on purpose fails if the date happens to hold the batch's id.
+**Cost.** It uses Spark's internal `StreamExecution`, and falls back on the thread's properties. It also refused every dated text on a rerun, which is [N724](n724-spark-dated-once-refused.md).
 
 **Open.** If another thread writes a frame of the outer session, nothing links it to a query, and it looks like a batch job that runs again. That is the test's expected failure, `unrelated`.
 Taking any running query for the writer's would refuse such jobs. `inheritable_thread_target` avoids it.

@@ -1,5 +1,6 @@
 package io.tidewater.spark;
 
+import java.util.regex.Pattern;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
@@ -10,6 +11,11 @@ import org.slf4j.LoggerFactory;
 /** The query whose {@code foreachBatch} a write is part of, and the epoch's number. Both are null outside a query. */
 record RunningEpoch(@Nullable String query, @Nullable String number) {
     private static final Logger LOG = LoggerFactory.getLogger(RunningEpoch.class);
+
+    /** A month or a day, as in 2027-01, 2027/01/05 or 20270105, and any time of day after it. */
+    private static final Pattern DATE = Pattern.compile("(?<![0-9])20[0-9]{2}"
+            + "(([-/_.])(0[1-9]|1[0-2])(\\2[0-3][0-9])?|(0[1-9]|1[0-2])[0-3][0-9])"
+            + "([T ][0-9]{2}(:[0-9]{2}){1,2}(\\+[0-9]{2}:[0-9]{2})?|T[0-9]{2}([0-9]{2}){0,2})?");
 
     /** A pool's threads lack the query's properties, or keep stale ones. But a batch's frame has a session that is the query's alone. */
     static RunningEpoch find() {
@@ -31,9 +37,15 @@ record RunningEpoch(@Nullable String query, @Nullable String number) {
                 context.getLocalProperty("sql.streaming.queryId"), context.getLocalProperty("streaming.sql.batchId"));
     }
 
-    /** Null unless the text may have been made of the epoch's number. Any other text means the same rows in every query. */
+    /** Null unless a number in the text, outside a date, ends in the epoch's. Any other text means the same rows in every query. */
     @Nullable
     String queryThatNumbers(String text) {
-        return number != null && text.contains(number) ? query : null;
+        String undated = DATE.matcher(text).replaceAll(" ");
+        return number != null
+                        && Pattern.compile(number + "(?![0-9])")
+                                .matcher(undated)
+                                .find()
+                ? query
+                : null;
     }
 }
