@@ -37,14 +37,15 @@ record Conversion(boolean mayHideNulls, List<UnaryOperator<Map<?, ?>>> moves) {
             boolean flattens = type.equals("Flatten$Value");
             keepsNulls &= HARMLESS.matcher(type).matches()
                     || (!flattens && text(settings, prefix + REPLACE_NULL).equalsIgnoreCase("false"));
-            if (!text(settings, prefix + "predicate").isEmpty()) {
-                continue;
-            }
-            if (flattens) {
+            boolean always = text(settings, prefix + "predicate").isEmpty();
+            if (type.equals("ReplaceField$Value")) {
+                Map<String, String> sources = sourcesOf(text(settings, prefix + "renames"));
+                moves.add(members -> rename(members, sources, always));
+            } else if (always && flattens) {
                 String delimiter =
                         settings.get(prefix + "delimiter") == null ? "." : text(settings, prefix + "delimiter");
                 moves.add(members -> flatten(members, delimiter));
-            } else if (type.equals("ExtractField$Value")) {
+            } else if (always && type.equals("ExtractField$Value")) {
                 String field = text(settings, prefix + "field");
                 moves.add(members -> members.get(field) instanceof Map<?, ?> inner ? inner : new LinkedHashMap<>());
             }
@@ -58,6 +59,31 @@ record Conversion(boolean mayHideNulls, List<UnaryOperator<Map<?, ?>>> moves) {
             moved = move.apply(moved);
         }
         return moved;
+    }
+
+    /** Gives each new name its old one. */
+    private static Map<String, String> sourcesOf(String renames) {
+        var sources = new LinkedHashMap<String, String>();
+        for (String rename : renames.split(",", -1)) {
+            String[] names = rename.strip().split(":", -1);
+            if (names.length >= 2) {
+                sources.put(names[1], names[0]);
+            }
+        }
+        return sources;
+    }
+
+    /** Behind a predicate, a new name may hold either of two members, so it gets neither. */
+    private static Map<?, ?> rename(Map<?, ?> members, Map<String, String> sources, boolean always) {
+        var renamed = new LinkedHashMap<Object, @Nullable Object>(members);
+        sources.forEach((name, source) -> {
+            if (always && members.containsKey(source)) {
+                renamed.put(name, members.get(source));
+            } else {
+                renamed.remove(name);
+            }
+        });
+        return renamed;
     }
 
     private static Map<?, ?> flatten(Map<?, ?> members, String delimiter) {

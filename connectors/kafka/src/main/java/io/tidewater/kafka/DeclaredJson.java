@@ -164,7 +164,7 @@ final class DeclaredJson {
                 throw new BadRowException(
                         "this default may stand for a null. In the connector, name value.converter, and set "
                                 + Conversion.REPLACE_NULL + " to false for it and each transform that has the setting."
-                                + " Flatten has none, so rename no field beside it");
+                                + " Flatten has none. To store defaults for nulls, set the converter's to true");
             }
             if (original == null) {
                 return null;

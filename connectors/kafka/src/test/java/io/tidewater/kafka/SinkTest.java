@@ -37,6 +37,7 @@ import org.apache.kafka.connect.transforms.ExtractField;
 import org.apache.kafka.connect.transforms.Flatten;
 import org.apache.kafka.connect.transforms.InsertField;
 import org.apache.kafka.connect.transforms.ReplaceField;
+import org.apache.kafka.connect.transforms.TimestampConverter;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -532,8 +533,19 @@ class SinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N701: the sink does not follow a new name", withExceptions = MultipleFailuresError.class)
     void aRenamedZeroKeepsItsSign() {
+        assertThat(storeRenamedZero("")).hasToString("-0.0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N701: the sink cannot tell whether it ran", withExceptions = MultipleFailuresError.class)
+    void aZeroKeepsItsSignWhenRenamedBehindAPredicate() {
+        Object stored = storeRenamedZero("p");
+
+        assertSoftly(fault -> fault.assertThat(stored).hasToString("-0.0"));
+    }
+
+    private Object storeRenamedZero(String predicate) {
         String json =
                 "{'schema': {'type': 'struct', 'fields': [{'field': 'a', 'type': 'double'}]}, 'payload': {'a': -0.0}}";
         Schema renamed =
@@ -543,11 +555,11 @@ class SinkTest {
         worker(
                         "transforms=r",
                         "transforms.r.type=org.apache.kafka.connect.transforms.ReplaceField$Value",
-                        "transforms.r.renames=a:b")
+                        "transforms.r.renames=a:b",
+                        "transforms.r.predicate=" + predicate)
                 .catchUp();
 
-        Object stored = client.scan(table).readAll().rows().getFirst().get("b");
-        assertSoftly(fault -> fault.assertThat(stored).hasToString("-0.0"));
+        return client.scan(table).readAll().rows().getFirst().get("b");
     }
 
     @Test
@@ -796,10 +808,67 @@ class SinkTest {
     @ParameterizedTest
     @CsvSource({"worker", "connector"})
     void aRenamedDefaultIsRefusedIfATransformMayHavePutItIn(String keeper) {
-        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:c");
+        List<String> settings =
+                writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:c predicate=p");
 
         assertThatThrownBy(worker(settings.toArray(String[]::new))::catchUp)
                 .hasStackTraceContaining("may stand for a null");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"worker", "connector", "neither"})
+    void aNullFollowsItsRenamedField(String keeper) {
+        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:c");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        assertThat(valuesOf("c", "b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"worker", "connector", "neither"})
+    void aNullFollowsFieldsThatSwapNames(String keeper) {
+        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:b,b:a");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        assertThat(valuesOf("b", "a")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
+    }
+
+    @Test
+    void aFieldThatIsRenamedOntoAnotherDoesNotTakeItsNull() {
+        List<String> settings =
+                writeTransformed("neither", "ExtractField field=s", "ReplaceField exclude=a renames=b:a");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        assertThat(client.scan(table).readAll().rows())
+                .extracting(row -> String.valueOf(row.get("a")))
+                .containsExactlyInAnyOrder("7", "0", "null");
+    }
+
+    @Test
+    void aDefaultIsRefusedIfAPredicateDecidesWhoseItIs() {
+        List<String> settings =
+                writeTransformed("neither", "ExtractField field=s", "ReplaceField exclude=a renames=b:a predicate=p");
+
+        assertThatThrownBy(worker(settings.toArray(String[]::new))::catchUp)
+                .hasStackTraceContaining("may stand for a null");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N721: the new field has no default to know it by",
+            withExceptions = MultipleFailuresError.class)
+    void aNullStaysBehindTimestampConverter() {
+        List<String> settings =
+                writeTransformed("neither", "ExtractField field=s", "TimestampConverter field=a target.type=Timestamp");
+
+        worker(settings.toArray(String[]::new)).catchUp();
+
+        List<String> values = valuesOf("a", "b");
+        assertThat(values).hasSize(3);
+        assertSoftly(fault -> fault.assertThat(values).contains("null 0", "null 7"));
     }
 
     @Test
@@ -832,6 +901,7 @@ class SinkTest {
                 case "Flatten" -> new Flatten.Value<>();
                 case "ExtractField" -> new ExtractField.Value<>();
                 case "InsertField" -> new InsertField.Value<>();
+                case "TimestampConverter" -> new TimestampConverter.Value<>();
                 default -> new ReplaceField.Value<>();
             };
             var own = new HashMap<>(Map.of("type", step.getClass().getName()));
