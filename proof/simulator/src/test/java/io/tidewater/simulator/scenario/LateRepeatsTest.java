@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A post is repeated within its key's time, and held up past it. */
 class LateRepeatsTest {
@@ -29,7 +32,9 @@ class LateRepeatsTest {
     final Story story = new Story(
             Story.hasty().keyRetention(Duration.ofSeconds(KEPT_SECONDS)).mergeBytes(1024), 1);
 
-    private final Poster poster = new Poster("poster", new HashMap<>(), story.client.host()::wallMillis);
+    private long postersClockErrorMillis;
+    private final Poster poster =
+            new Poster("poster", new HashMap<>(), () -> story.client.host().wallMillis() + postersClockErrorMillis);
 
     @ParameterizedTest
     @CsvSource({"58, 4, false", "45, 25, true"})
@@ -82,12 +87,32 @@ class LateRepeatsTest {
         assertThat(repeat).isCompletedExceptionally();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "N712: a fast node's date makes a late repeat look fresh",
+            withExceptions = MultipleFailuresError.class)
+    void aUsedKeyThatIsHeldUpAtAFastNodeStoresNothing() {
+        postAndRepeatAfter(45, 1);
+        postersClockErrorMillis = Duration.ofMinutes(10).toMillis();
+        Batch other = story.cluster.auditors().ledger().post(story.tablet(0).definition(), "key", 1);
+        Call<?> late = unsentPostOf(BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, other.firstId(), 1)));
+
+        story.pass(25);
+        Reply reply = story.await(story.ask(story.owner(), late));
+
+        assertSoftly(fault -> fault.assertThat(reply).isInstanceOf(Reply.Failure.class));
+    }
+
     /** Gives the repeat's call, unsent. */
     private Call<?> postAndRepeatAfter(int seconds, int rows) {
         Batch batch = story.cluster.auditors().ledger().post(story.tablet(0).definition(), "key", rows);
         byte[] encoded = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, batch.firstId(), rows));
         story.await(poster.post(story.client.router(), ORDERS, "key", _ -> Futures.completed(encoded)));
         story.pass(seconds);
+        return unsentPostOf(encoded);
+    }
+
+    private Call<?> unsentPostOf(byte[] encoded) {
         var held = new CompletableFuture<Call<?>>();
         Caller holding = new Caller() {
             @Override
