@@ -13,14 +13,17 @@ from test_buckets import TWO, fill
 from test_buckets import copy as copy_bucket
 
 
-def lose_a_row_without_trace(frail: FrailCluster) -> dict[str, bytes]:
-    """Gives what the store held before."""
+def lose_a_row_without_trace(frail: FrailCluster, splits: int = 0) -> dict[str, bytes]:
+    """Loses that many splits of its shard too. Gives what the store held before."""
     del frail.urls[1]
     frail.start_nodes(*NO_PACKS)
     (shard,) = create(frail)
     writer = Writer(frail)
     writer.append("kept")
     earlier = copy(frail)
+    for _ in range(splits):
+        frail.run("shard", "split", shard, "--yes")
+        (shard,) = shards_of(frail)
     writer.append("lost")
     last = max(frail.keys(f"^shards/{shard}/log/"))
     wait_until(
@@ -166,9 +169,13 @@ def test_a_child_owes_nothing_that_its_parent_was_refused_for_on_a_siblings_evid
     assert len(notes(frail)) == 30
 
 
-@pytest.mark.parametrize("since", ["nothing", "rows", "a split"])
-def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(frail: FrailCluster, since: str) -> None:
-    lose_a_row_without_trace(frail)
+@pytest.mark.parametrize(
+    ("since", "lost_splits"), [("nothing", 0), ("rows", 0), ("a split", 0), ("nothing", 1), ("rows", 2)]
+)
+def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(
+    frail: FrailCluster, since: str, lost_splits: int
+) -> None:
+    lose_a_row_without_trace(frail, lost_splits)
     later = [] if since == "nothing" else ["later"] * 5
     if later:
         disk = frail.directory / "0"

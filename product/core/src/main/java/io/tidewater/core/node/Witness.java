@@ -143,11 +143,12 @@ final class Witness {
                                         shard.name(), Math.max(landmark.position(), end) + Reconciler.LEAP)));
     }
 
-    /** A mended shard's snapshot is far beyond its log until it is claimed. */
+    /** A mended shard's snapshot is far beyond its log until it is claimed. It is an ancestor's if the split was lost too. */
     private CompletableFuture<Long> endOf(ShardId shard) {
-        return newest(Stream.of(shard), LogFolder::log, Long.MAX_VALUE)
+        List<ShardId> line = Stream.concat(Stream.of(shard), ancestorsOf(shard)).toList();
+        return newest(line.stream(), LogFolder::log, Long.MAX_VALUE)
                 .thenCombine(
-                        newest(Stream.of(shard), LogFolder::snapshots, Long.MAX_VALUE),
+                        newest(line.stream(), LogFolder::snapshots, Long.MAX_VALUE),
                         (log, snapshot) -> Stream.concat(log.stream(), snapshot.stream())
                                 .mapToLong(Keys::numberIn)
                                 .max()
