@@ -34,7 +34,7 @@ final class KeyExpirer {
     /** A key outlives its time by this fraction, for a repeat that came in time and is still on its way. */
     private static final int GRACE_DIVISOR = 12;
 
-    /** Twice what a node lets its own clock add to a post's date. */
+    /** The most that a post's date adds to its key's time, or a clock that is years fast would fill a tablet with keys. */
     private static final Duration FURTHEST_AHEAD = Duration.ofHours(2);
 
     private final ShardContext context;

@@ -61,15 +61,13 @@ public final class RowsApi {
                 client.drawId(), recent, () -> dateOfAPost(client.scheduler().wallMillis(), store));
     }
 
-    /** Too early a date gets a post refused, and a late one only keeps its key longer. So every bucket's clock counts, and the node's up to an hour ahead. */
+    /** Too early a date gets a post refused, so every bucket's clock counts. The node's own would make a stale copy look new if it were fast. */
     private static long dateOfAPost(long ownMillis, ObjectStore store) {
         return IntStream.range(0, store.buckets().known())
                 .mapToObj(bucket -> store.storeTime(Keys.heartbeatsIn(bucket)))
                 .flatMap(Optional::stream)
                 .map(StoreTime::latestMillis)
                 .max(Long::compare)
-                .map(told ->
-                        Math.clamp(ownMillis, told, told + Duration.ofHours(1).toMillis()))
                 .orElse(ownMillis);
     }
 
