@@ -838,13 +838,13 @@ class SinkTest {
     @Test
     void aFieldThatIsRenamedOntoAnotherDoesNotTakeItsNull() {
         List<String> settings =
-                writeTransformed("neither", "ExtractField field=s", "ReplaceField exclude=a renames=b:a");
+                writeTransformed("neither", "ExtractField field=s", "ReplaceField exclude=b renames=a:b");
 
         worker(settings.toArray(String[]::new)).catchUp();
 
         assertThat(client.scan(table).readAll().rows())
-                .extracting(row -> String.valueOf(row.get("a")))
-                .containsExactlyInAnyOrder("7", "0", "null");
+                .extracting(row -> String.valueOf(row.get("b")))
+                .containsExactlyInAnyOrder("null", "null", "7");
     }
 
     @Test
