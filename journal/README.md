@@ -657,6 +657,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N692: Spark's `once` still skipped a new query's batches from another thread, or if the id followed a digit](bugs/clients/n692-spark-once-from-a-thread.md)
 - [N693: A reset on a Kafka mirror doubles the rows of a partition or table that has had no record there](bugs/clients/n693-kafka-reset-on-a-quiet-mirror.md)
 - [N701: The Kafka sink stored -0.0 as 0.0 in a declared map whose keys are not strings](bugs/clients/n701-kafka-negative-zero-in-pairs.md)
+- [N721: Behind `TimestampConverter`, or inside a null struct, the Kafka sink stores a null as its default](bugs/clients/n721-kafka-null-behind-timestampconverter.md)
+- [N722, N723: Behind a rename, the Kafka sink turned a real 0 into null, or stopped a task that 0.3.0 ran](bugs/clients/n722-kafka-rename-onto-a-used-name.md)
+- [N724: A Spark query with a date for `once` could not run again](bugs/clients/n724-spark-dated-once-refused.md)
+- [N725: Spark's `once` skips a new query's `lookup.join(batch)` that a pool writes](bugs/clients/n725-spark-once-of-a-join-from-a-pool.md)
+- [N726, N727: A Java thread that died of a future's error gave exit 0](bugs/clients/n726-java-thread-that-reads-a-future-exits-0.md)
+- [N728: A Series' text labels were refused, and its text times became null](bugs/clients/n728-series-labels-and-text-times.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -797,6 +803,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N662: A repeat that waited for its table's definition could outlive its key](bugs/server/n662-a-post-was-dated-late.md)
 - [N664: New posts got 410 if one bucket's clock was minutes ahead](bugs/server/n664-a-fast-bucket-refused-new-posts.md)
 - [N665: A large commit over HTTP got no reply while its table could not merge](bugs/server/n665-a-stored-commit-got-no-reply.md)
+- [N712: A node with a fast clock stored a held-up post a second time](bugs/server/n712-a-fast-clock-doubled-a-late-post.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [K148: posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
@@ -888,6 +895,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N651: After a split shard's lost objects were put back, its quieter child stayed shut](bugs/repair/n651-put-back-parent-shuts-a-child.md)
 - [N653: `restore --table` started over with another table of the same name](bugs/repair/n653-restore-starts-over-with-another-table.md)
 - [N654: A backup deleted a dropped table's only copies if its part of the index was lost](bugs/repair/n654-lost-index-part-then-a-drop.md)
+- [N711: After `accept-loss`, a disk that showed a lost split stopped its node at every start](bugs/repair/n711-lost-split-after-accept-loss.md)
+- [N713: `restore --table --dropped N` does not start over, and calls a whole backup damaged (open)](bugs/repair/n713-a-dropped-tables-restore-does-not-start-over.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)

@@ -12,4 +12,5 @@
 
 **Cost.** A node's clock no longer makes up for a server of the store that tells it a time minutes behind what it tells the shard's owner. Such a node's posts can get `commit_forgotten`. That is by reading.
 
-**Not run.** A copy can still be dated late if a bucket's clock jumps ahead between two copies, or by a fast node on a store that sends no `Date`.
+**Left.** A copy can still be dated late if a bucket's clock jumps ahead between two copies, or by a fast node on a store that sends no `Date`. `LateRepeatsTest.aUsedKeyThatIsHeldUpAtAFastNodeStoresNothing` gives the owner such a date, and is expected to fail.
+Two dates, the latest for the key and the earliest for lateness, look the most promising cure. They need another field, and were not tried.
