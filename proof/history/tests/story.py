@@ -116,8 +116,10 @@ class Story(dict[str, Event]):
         self._add("streams", "listed_stream", TABLE | {"stream": "s", "offset": 5}, streams)
         self._add("outdated open", "outdated_open", TABLE, error("stream_fenced"))
         self._add("late open", "late_open", TABLE | {"writer": "old"}, error("stream_fenced"))
-        self._add("seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
-        self._add("second seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
+        self._add("seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3, "origin": "1-0"} | TABLE)
+        self._add(
+            "second seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3, "origin": "1-0"} | TABLE
+        )
         self._add("fresh look-up", "lookup", {"table": "web.clicks", "fresh": True, "whole": True}, version("v2", 2))
         self._add("checkpoint", "checkpoint", TABLE | {"resumed": False}, self._progress("v2", 3))
         self._add("version", "version", receipt("v2", 3), rows(FIRST, SECOND))

@@ -177,8 +177,22 @@ def marks_never_go_back(facts: Facts) -> Cases:
     )
 
 
+def predates_origins(facts: Facts, event: Event) -> bool:
+    """A node of 0.2 that has just started seals without an origin, and such a ticket is refused by design."""
+    if event.outcome != "bad_ticket" or "lacks the origin" not in event.reply.get("message", ""):
+        return False
+    if event.kind == "checkpoint":
+        return event.sent < facts.upgraded
+    return facts.upgraded > 0 and event.request.get("origin") is None
+
+
 def no_checkpoint_state(facts: Facts) -> Cases:
+    for event in facts.of("seal", "sealed"):
+        if event.request["tablet"] == 0 and event.sent > facts.upgraded:
+            yield None if event.reply.get("origin") else f"{event} gave no origin"
     for event in facts.of("checkpoint"):
+        if predates_origins(facts, event):
+            continue
         if event.request["resumed"] and event.done < facts.table_of(event).drop_sent:
             yield None if event.reply.get("receipt") else f"the resumed {event} ended with {event.reply}"
 

@@ -4,7 +4,7 @@ import json
 from itertools import combinations
 
 from history_check.judge.cases import Cases, never_differs, never_falls
-from history_check.judge.checkpoints import snapshots_seen
+from history_check.judge.checkpoints import predates_origins, snapshots_seen
 from history_check.judge.facts import Facts
 from history_check.record import MALFORMED, UNKNOWN_OUTCOMES, Event, Json
 
@@ -123,7 +123,8 @@ def everything_finishes(facts: Facts) -> Cases:
 def failures_are_explicit(facts: Facts) -> Cases:
     for event in facts.events:
         if event.kind in ANSWERS:
-            yield None if _is_allowed(event) or _was_overtaken(facts, event) else f"{event} got {event.reply}"
+            allowed = _is_allowed(event) or _was_overtaken(facts, event) or predates_origins(facts, event)
+            yield None if allowed else f"{event} got {event.reply}"
         elif event.kind == "since" or (event.kind in ("version", "pinned") and event.node):
             allowed = event.outcome in {"rows", "version", "no_such_table"} | (UNKNOWN_OUTCOMES - BROKEN)
             yield None if allowed else f"{event} got {event.reply}"
