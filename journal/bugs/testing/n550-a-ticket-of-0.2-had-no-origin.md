@@ -4,7 +4,8 @@
 
 **Cause.** A node of 0.2 leaves the origin out of its seals until it knows that no node of 0.1 is left, and one had just been started again. Since K116's fix such a ticket is refused, as the changelog says. The check still required every saved ticket to succeed, which fails only if it draws one from those seconds.
 
-**Fix.** That one refusal is allowed, in a run with an upgrade, for a ticket without an origin. In return every seal after the upgrade, or in a run without one, must give an origin.
+**Fix.** That one refusal is allowed, in a run whose upgrade stops every node, for a ticket without an origin. In return every other seal must give an origin.
+My first version also excused a rolling upgrade from 0.3, which a second model's reading caught.
 
 **Test.** The failed run's record now passes. The judge's own tests gain "a seal gives no origin", and "a saved ticket is forgotten" is still caught.
 

@@ -186,6 +186,11 @@ LIES: list[tuple[str, str, Lie]] = [
         "a seal gives no origin",
         replies("second seal", {"result": "sealed", "generation": 3} | TABLE),
     ),
+    (
+        "NoCheckpointState",
+        "an origin is lost with no upgrade",
+        replies("resumed", error("bad_ticket") | {"message": "the ticket lacks the origin"}),
+    ),
     ("NoCheckpointState", "a saved ticket is forgotten", replies("resumed", error("bad_ticket"))),
     ("FalseTicketsFail", "a forged ticket is taken", replies("forged", {"result": "progress"})),
     ("LostClaimCommitsNothing", "the old owner answers", says("new owner again", epoch=1, owner="a")),

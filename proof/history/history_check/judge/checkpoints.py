@@ -3,6 +3,7 @@
 import operator
 import re
 from collections.abc import Iterator
+from math import inf
 
 from history_check.judge.cases import Cases, never_differs, never_falls
 from history_check.judge.facts import Facts, Read, Table
@@ -177,18 +178,24 @@ def marks_never_go_back(facts: Facts) -> Cases:
     )
 
 
+def _origins_since(facts: Facts) -> float:
+    """Releases that can be rolled from always give one."""
+    return max((each.done for each in facts.of("fault") if each.request["fault"] == "upgrade"), default=-inf)
+
+
 def predates_origins(facts: Facts, event: Event) -> bool:
     """A node of 0.2 that has just started seals without an origin, and such a ticket is refused by design."""
     if event.outcome != "bad_ticket" or "lacks the origin" not in event.reply.get("message", ""):
         return False
     if event.kind == "checkpoint":
-        return event.sent < facts.upgraded
-    return facts.upgraded > 0 and event.request.get("origin") is None
+        return event.sent < _origins_since(facts)
+    return _origins_since(facts) > 0 and event.request.get("origin") is None
 
 
 def no_checkpoint_state(facts: Facts) -> Cases:
+    since = _origins_since(facts)
     for event in facts.of("seal", "sealed"):
-        if event.request["tablet"] == 0 and event.sent > facts.upgraded:
+        if event.request["tablet"] == 0 and event.sent > since:
             yield None if event.reply.get("origin") else f"{event} gave no origin"
     for event in facts.of("checkpoint"):
         if predates_origins(facts, event):
