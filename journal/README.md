@@ -935,6 +935,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N548: The history check's search for erased rows could spare every file](bugs/testing/n548-the-erasure-check-spared-every-file.md)
 - [N549: A test of a lost log could be too slow to lose anything](bugs/testing/n549-a-second-snapshot-beat-the-kill.md)
 - [N550: The history check could ask for a ticket of 0.2 that has no origin to be finished](bugs/testing/n550-a-ticket-of-0.2-had-no-origin.md)
+- [N551: A test waited for a backup to copy logged rows that had been packed](bugs/testing/n551-a-pack-beat-the-backup.md)
 - [N641: no test noticed a client that dialled without a budget](bugs/testing/n641-a-dial-budget-that-no-test-held.md)
 - [N642: the spread fixture sometimes had a row too many in its base tables](bugs/testing/n642-a-fixture-that-was-published-early.md)
 - [N645: the simulator wanted a cursor back from a tablet that had been dropped](bugs/testing/n645-an-empty-batch-of-an-undone-drop.md)

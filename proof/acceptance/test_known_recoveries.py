@@ -13,7 +13,7 @@ from test_stopped_table_restores import paused_at
 
 @known("X43: a backup reads again only the inputs that it has")
 def test_a_backup_holds_a_jobs_input_that_was_made_while_it_ran(frail: FrailCluster) -> None:
-    frail.start_nodes()
+    frail.start_nodes(*NO_PACKS)
     (first_shard,) = create(frail)
     frail.run("table", "drop", TABLE, "--yes")
     names = (f"kept.other{number}" for number in range(99))
