@@ -218,13 +218,13 @@ def test_an_aborted_record_is_left_out_by_default(secured: SecuredCluster, kafka
 
 
 def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: SecuredCluster, kafka: Kafka) -> None:
-    def change(before: int | None, after: object) -> tuple[int, str]:
+    def change(n: int | None, name: object) -> tuple[int, str]:
         number = {"field": "n", "type": "int64", "optional": True, "default": 7}
         fields = [
             {"field": "before", "type": "struct", "fields": [number]},
             {"field": "after", "type": "struct", "fields": [number, {"field": "id", "type": "string"}]},
         ]
-        payload = {"before": {"n": before}, "after": {"n": 7, "id": after}}
+        payload = {"before": {"n": 7}, "after": {"n": n, "id": name}}
         return 0, json.dumps({"schema": {"type": "struct", "fields": fields}, "payload": payload})
 
     def ids_once_there(last: str) -> list[str]:
@@ -254,9 +254,10 @@ def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: Sec
         "transforms.back.spec": "id:string",
     }
     with tidewater.connect(secured.env["TIDEWATER_URL"], token=TOKEN, ca_file=secured.ca_file) as client:
-        kafka.ask("send", "clicks", [change(None, "0"), change(1, "x"), change(1, "2")])
+        kafka.ask("send", "clicks", [change(None, "0"), change(1, "x"), change(7, "2")])
         ask_worker(worker, "PUT", "/connectors/web/config", settings)
         assert ids_once_there("2") == ["0", "2"]
+        assert client.scan("web.clicks").to_arrow().sort_by("id")["n"].to_pylist() == [None, 7]
 
         ask_worker(worker, "PUT", "/connectors/web/stop")
         ask_worker(worker, "DELETE", "/connectors/web/offsets")

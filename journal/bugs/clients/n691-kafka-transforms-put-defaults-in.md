@@ -14,4 +14,4 @@ Otherwise it moves the original payload as `ExtractField` and `Flatten` do, and 
 
 **Cost.** More refusals where a field is renamed and some transform lacks `replace.null.with.default=false`. Beside `Flatten`, which has no such setting, only asking for defaults avoids them.
 Another maker's transform is believed if it has that line. Formats other than JSON are not checked.
-Since [N722 and N723](n722-kafka-rename-onto-a-used-name.md), the sink follows a plain rename too.
+Since [N722 and N723](n722-kafka-rename-onto-a-used-name.md), the sink followed a plain rename too. The fix of [N721](n721-kafka-null-behind-timestampconverter.md) replaced all this, and these tests.

@@ -8,5 +8,5 @@
 
 **Test.** `SinkTest.aMapOfPairsKeepsItsNegativeZeroAndItsNull` failed before.
 
-**Open.** A zero still loses its sign where the sink cannot find its place: under another kind of key, as a key itself, or in a field that a transform moves in a way that the sink does not follow. Refusing would also stop records whose zero was a plain one.
-`SinkTest.aZeroKeepsItsSignWhenRenamedBehindAPredicate` is expected to fail. The fix of [N722](n722-kafka-rename-onto-a-used-name.md) mended a plain rename.
+**The rest.** A zero still lost its sign under another kind of key, as a key itself, or in a field that a transform moved unseen. The converter is now [given a zero that keeps its sign](../../decisions/clients/kafka-transforms-get-no-defaults.md), so no place need be found.
+`ExactConverterTest.aRenamedValueIsExactBesideANull` has those cases.

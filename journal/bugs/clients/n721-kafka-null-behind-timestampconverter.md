@@ -1,11 +1,12 @@
-# N721: Behind `TimestampConverter`, or inside a null struct, the Kafka sink stores a null as its default
+# N721: Behind `TimestampConverter`, or inside a null struct, the Kafka sink stored a null as its default
 
-**Found by** an independent model-run test of the fix of [N691](n691-kafka-transforms-put-defaults-in.md), on a real worker. It is open, and 0.3.0 does the same.
+**Found by** an independent model-run test of the fix of [N691](n691-kafka-transforms-put-defaults-in.md), on a real worker. 0.3.0 does the same.
 
-**How it shows.** An optional number with the default 0 is sent as null, and stored as 1970. Behind `Flatten` and then `InsertField`, a null struct's fields get their defaults.
+**How it showed.** An optional number with the default 0 was sent as null, and stored as 1970. Behind `Flatten` and then `InsertField`, a null struct's fields got their defaults.
 
-**Cause.** The sink knows a default by the schema after the transforms, and the converted field has none there. And it looks for lost nulls only if the null's own field has a default, not one inside it.
+**Cause.** The sink tried to undo the damage after the transforms, by imitating each one's moves and knowing a default by its value. Every fix of that had left a case or broken one.
 
-**No code was tried.** Restoring every null that the bytes have would undo transforms that fill one in on purpose. `replace.null.with.default=false` on the converter and each transform avoids both cases.
+**Fix.** It [prevents the damage](../../decisions/clients/kafka-transforms-get-no-defaults.md) instead, and the imitation is gone.
 
-**Test.** `SinkTest.aNullStaysBehindTimestampConverter` is expected to fail.
+**Tests.** `ExactConverterTest` runs Connect 3.9's own loop, converter and transforms, and fails if the sink leaves the converter as it is. It replaces the cases in `SinkTest` that gave the sink records already transformed. Three of those expected a refusal, where the right row is now stored.
+`test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do` checks a null on Connect 4.4. The finder's eleven cases pass there too.

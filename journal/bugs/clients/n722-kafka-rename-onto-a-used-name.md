@@ -11,4 +11,4 @@
 **Tests.** In `SinkTest`: `aFieldThatIsRenamedOntoAnotherDoesNotTakeItsNull`, `aNullFollowsItsRenamedField`, `aNullFollowsFieldsThatSwapNames` and `aDefaultIsRefusedIfAPredicateDecidesWhoseItIs`.
 `aRenamedDefaultIsRefusedIfATransformMayHavePutItIn` now has a predicate, since a plain rename is stored rightly.
 
-**Left.** Other moves onto a name that the payload has are still taken for the field in that place: another maker's transform, or `ExtractField` behind a predicate. This was read in the code, not run.
+**Since.** Another maker's transform could still move a field onto a used name unseen. The fix of [N721](n721-kafka-null-behind-timestampconverter.md) replaced this one and its tests, and covers that.

@@ -14,11 +14,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.apache.kafka.connect.storage.Converter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the worker's private fields, as Connect 3.9 and 4.4 name them. Where a release differs, the sink warns and does without. */
+/** Uses the worker's private fields, as Connect 3.9 and 4.4 name them. Where a release differs, the sink warns and does without. */
 final class ConnectInternals implements Host {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectInternals.class);
 
@@ -48,10 +49,23 @@ final class ConnectInternals implements Host {
     }
 
     @Override
-    public boolean keepsNulls() {
-        Object converter = Optional.ofNullable(follow(task, "valueConverter"))
-                .orElseGet(() -> follow(task, "valueConverterPlugin", "instance"));
-        return Boolean.FALSE.equals(follow(converter, "config", "replaceNullWithDefault"));
+    public boolean makeConverterExact(boolean wantsDefaults) {
+        Object plugin = follow(task, "valueConverterPlugin");
+        Object holder = plugin == null ? task : plugin;
+        Field field = holder == null ? null : find(holder.getClass(), plugin == null ? "valueConverter" : "instance");
+        try {
+            if (field == null
+                    || !(field.get(holder) instanceof Converter converter)
+                    || !Boolean.TRUE.equals(follow(converter, "config", "schemasEnabled"))) {
+                return false;
+            }
+            boolean keepsNulls = Boolean.FALSE.equals(follow(converter, "config", "replaceNullWithDefault"));
+            field.set(holder, new ExactConverter(converter, keepsNulls, wantsDefaults));
+            return true;
+        } catch (IllegalAccessException e) {
+            LOG.warn("The sink may not stand before the converter, so it refuses a null that has a default", e);
+            return false;
+        }
     }
 
     /** It joins those that write dead letters and log them. */
@@ -90,20 +104,25 @@ final class ConnectInternals implements Host {
     private static @Nullable Object follow(@Nullable Object start, String... fields) {
         Object found = start;
         for (String name : fields) {
-            found = found == null ? null : read(found, found.getClass(), name);
+            Field field = found == null ? null : find(found.getClass(), name);
+            try {
+                found = field == null ? null : field.get(found);
+            } catch (IllegalAccessException hidden) {
+                return null;
+            }
         }
         return found;
     }
 
-    private static @Nullable Object read(Object holder, @Nullable Class<?> type, String name) {
+    private static @Nullable Field find(@Nullable Class<?> type, String name) {
         if (type == null) {
             return null;
         }
         try {
             Field field = type.getDeclaredField(name);
-            return field.trySetAccessible() ? field.get(holder) : null;
-        } catch (ReflectiveOperationException absent) {
-            return read(holder, type.getSuperclass(), name);
+            return field.trySetAccessible() ? field : null;
+        } catch (NoSuchFieldException absent) {
+            return find(type.getSuperclass(), name);
         }
     }
 }

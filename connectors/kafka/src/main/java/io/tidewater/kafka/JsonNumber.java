@@ -37,6 +37,10 @@ final class JsonNumber extends Number {
         return converted;
     }
 
+    boolean isNegativeZero() {
+        return exact.signum() == 0 && text.startsWith("-");
+    }
+
     boolean isChanged() {
         return (converted instanceof Double read && (read.isInfinite() || !read.equals(doubleValue())))
                 || exact.compareTo(new BigDecimal(converted.toString())) != 0;

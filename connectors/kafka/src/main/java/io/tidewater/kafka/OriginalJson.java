@@ -30,34 +30,62 @@ final class OriginalJson {
 
     private OriginalJson() {}
 
-    /** Gives the values as the record's bytes have them, if those are JSON. */
-    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, Conversion conversion) {
+    /**
+     * Gives the values as the record's bytes have them, if those are JSON.
+     *
+     * @param trustsConverter whether an {@link ExactConverter} has read the record, or the connector has chosen what becomes of nulls
+     */
+    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, boolean trustsConverter) {
         if (!(Originals.of(record).<Object>map(original -> original.value()).orElse(null) instanceof byte[] bytes)) {
             return values;
         }
-        boolean hasSchema = record.valueSchema() != null;
-        // Spares binary formats an exception for each record.
-        if (hasSchema && !new String(bytes, StandardCharsets.ISO_8859_1).contains("\"payload\"")) {
-            return values;
-        }
-        try (JsonParser parser = FACTORY.createParser(bytes)) {
+        if (record.valueSchema() == null) {
             var json = new OriginalJson();
-            Object original = parser.nextToken() == null ? null : json.read(parser);
-            Map<?, ?> object = original instanceof Map<?, ?> members ? members : null;
-            if (hasSchema && (object == null || !object.keySet().equals(Set.of("schema", "payload")))) {
+            try {
+                return json.restoreMembers(values, json.readAll(bytes, false));
+            } catch (IOException anotherFormat) {
                 return values;
             }
-            if (json.repeated != null) {
-                throw ColumnNames.repeated(json.repeated);
+        }
+        Map<?, ?> envelope = envelopeOf(bytes);
+        if (envelope != null) {
+            DeclaredJson.check(envelope.get("schema"), envelope.get("payload"));
+            if (!trustsConverter && ExactConverter.isNeededBy(envelope)) {
+                throw new BadRowException("the converter may have changed a null or -0.0. In the connector, name"
+                        + " value.converter, and set " + SinkSettings.REPLACE_NULL + " to false, and the same for each"
+                        + " transform. To store defaults for nulls, set it to true");
+            }
+        }
+        return values;
+    }
+
+    /** Is null unless the bytes are JSON with a schema. */
+    static @Nullable Map<?, ?> envelopeOf(byte[] bytes) {
+        // Spares binary formats an exception for each record.
+        if (!new String(bytes, StandardCharsets.ISO_8859_1).contains("\"payload\"")) {
+            return null;
+        }
+        try {
+            return (Map<?, ?>) new OriginalJson().readAll(bytes, true);
+        } catch (IOException anotherFormat) {
+            return null;
+        }
+    }
+
+    private @Nullable Object readAll(byte[] bytes, boolean onlyEnvelope) throws IOException {
+        try (JsonParser parser = FACTORY.createParser(bytes)) {
+            Object original = parser.nextToken() == null ? null : read(parser);
+            Map<?, ?> object = original instanceof Map<?, ?> members ? members : null;
+            if (onlyEnvelope && (object == null || !object.keySet().equals(Set.of("schema", "payload")))) {
+                return null;
+            }
+            if (repeated != null) {
+                throw ColumnNames.repeated(repeated);
             }
             if (object != null && hasMore(parser)) {
                 throw new BadRowException("more follows its JSON object. Send each row as a record of its own");
             }
-            return hasSchema && object != null
-                    ? DeclaredJson.restore(record.valueSchema(), values, object, conversion)
-                    : json.restoreMembers(values, original);
-        } catch (IOException anotherFormat) {
-            return values;
+            return original;
         }
     }
 

@@ -167,8 +167,21 @@ final class SinkSettings extends AbstractConfig {
         return originals().get(connectSetting) != null;
     }
 
+    /** Connect ignores a connector's settings for a converter that the connector does not name. */
+    boolean decidesOnNulls() {
+        return wantsDefaults() || (states(REPLACE_NULL) && states("value.converter"));
+    }
+
+    boolean wantsDefaults() {
+        return isSetTo(REPLACE_NULL, "true");
+    }
+
     boolean toleratesErrors() {
-        return String.valueOf(originals().get("errors.tolerance")).strip().equalsIgnoreCase("all");
+        return isSetTo("errors.tolerance", "all");
+    }
+
+    private boolean isSetTo(String connectSetting, String value) {
+        return String.valueOf(originals().get(connectSetting)).strip().equalsIgnoreCase(value);
     }
 
     Routing routing() {

@@ -374,7 +374,7 @@ class ConnectLoopTest {
         Worker() {
             consumer.rebalance = new Rebalance(Set.of(), false, partitions(_ -> true), () -> {});
             consumer.startsAtTheEnd = offsetReset.equals("latest");
-            loop = new SteppedTask(this, consumer, ConnectLoopTest.this::transform);
+            loop = new SteppedTask(this, consumer, Map.of("schemas.enable", false), ConnectLoopTest.this::transform);
         }
 
         void requestCommit() {

@@ -49,7 +49,7 @@ final class FakeTopic implements Topics {
     /** By the converter or a transform. */
     final Set<Long> refused = new HashSet<>();
 
-    boolean keepsNulls;
+    boolean hidesConverter;
     long openTransaction = Long.MAX_VALUE;
     int leaderEpoch;
     private int incarnation = 1;

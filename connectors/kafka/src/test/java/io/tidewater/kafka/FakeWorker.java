@@ -117,8 +117,8 @@ final class FakeWorker implements SinkTaskContext, Host {
     }
 
     @Override
-    public boolean keepsNulls() {
-        return topic.keepsNulls;
+    public boolean makeConverterExact(boolean wantsDefaults) {
+        return !topic.hidesConverter;
     }
 
     @Override

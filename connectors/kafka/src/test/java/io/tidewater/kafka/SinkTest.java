@@ -32,13 +32,6 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.json.JsonConverter;
-import org.apache.kafka.connect.sink.SinkRecord;
-import org.apache.kafka.connect.transforms.ExtractField;
-import org.apache.kafka.connect.transforms.Flatten;
-import org.apache.kafka.connect.transforms.InsertField;
-import org.apache.kafka.connect.transforms.ReplaceField;
-import org.apache.kafka.connect.transforms.TimestampConverter;
-import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -533,36 +526,6 @@ class SinkTest {
     }
 
     @Test
-    void aRenamedZeroKeepsItsSign() {
-        assertThat(storeRenamedZero("")).hasToString("-0.0");
-    }
-
-    @Test
-    @ExpectedToFail(value = "N701: the sink cannot tell whether it ran", withExceptions = MultipleFailuresError.class)
-    void aZeroKeepsItsSignWhenRenamedBehindAPredicate() {
-        Object stored = storeRenamedZero("p");
-
-        assertSoftly(fault -> fault.assertThat(stored).hasToString("-0.0"));
-    }
-
-    private Object storeRenamedZero(String predicate) {
-        String json =
-                "{'schema': {'type': 'struct', 'fields': [{'field': 'a', 'type': 'double'}]}, 'payload': {'a': -0.0}}";
-        Schema renamed =
-                SchemaBuilder.struct().field("b", Schema.FLOAT64_SCHEMA).build();
-        topic.write(new Struct(renamed).put("b", 0.0), json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-
-        worker(
-                        "transforms=r",
-                        "transforms.r.type=org.apache.kafka.connect.transforms.ReplaceField$Value",
-                        "transforms.r.renames=a:b",
-                        "transforms.r.predicate=" + predicate)
-                .catchUp();
-
-        return client.scan(table).readAll().rows().getFirst().get("b");
-    }
-
-    @Test
     void aNullDoesNotBecomeItsFieldsDefault() {
         String field = "{'field': 'v', 'type': 'int32', 'optional': true, 'default': 7}";
         List.of("'id': 0, 'v': null", "'id': 1, 'v': 7, 'w': null")
@@ -759,190 +722,15 @@ class SinkTest {
     }
 
     @Test
-    void aMovedDefaultIsStoredBesideANullThatTheConverterKept() {
-        writeExtracted(false, "'after': {'a': null, 'b': 7}");
+    void aNullWithADefaultIsRefusedIfTheWorkerHidesItsConverter() {
+        topic.hidesConverter = true;
+        String field = "{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}";
+        List.of("'id': 0, 'a': 7", "'id': 1", "'id': 2, 'a': null").forEach(payload -> writeDeclared(field, payload));
 
-        worker().catchUp();
-
-        assertThat(client.scan(table).readAll().rows().getFirst())
-                .containsEntry("a", null)
-                .containsEntry("b", 7L);
-    }
-
-    @Test
-    void aMovedDefaultThatMayBeANullIsRefused() {
-        writeExtracted(true, "'after': {'a': null, 'b': 7}");
-
-        assertThatThrownBy(worker()::catchUp).hasStackTraceContaining("may stand for a null");
-    }
-
-    @Test
-    void aMovedDefaultIsStoredThoughATransformDroppedTheNullThatTheConverterKept() {
-        writeExtracted(false, "'before': {'a': null, 'b': 1}, 'after': {'a': 7, 'b': 1}");
-
-        worker().catchUp();
-
-        assertThat(client.scan(table).readAll().rows().getFirst()).containsEntry("a", 7L);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"worker", "connector", "neither"})
-    void aNullStaysBehindFlatten(String keeper) {
-        List<String> settings = writeTransformed(keeper, "Flatten delimiter=_ replace.null.with.default=false");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        assertThat(valuesOf("s_a", "s_b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"worker", "connector", "neither"})
-    void aNullStaysBehindExtractFieldAndInsertField(String keeper) {
-        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "InsertField topic.field=t");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        assertThat(valuesOf("a", "b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"worker", "connector"})
-    void aRenamedDefaultIsRefusedIfATransformMayHavePutItIn(String keeper) {
-        List<String> settings =
-                writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:c predicate=p");
-
-        assertThatThrownBy(worker(settings.toArray(String[]::new))::catchUp)
-                .hasStackTraceContaining("may stand for a null");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"worker", "connector", "neither"})
-    void aNullFollowsItsRenamedField(String keeper) {
-        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:c");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        assertThat(valuesOf("c", "b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"worker", "connector", "neither"})
-    void aNullFollowsFieldsThatSwapNames(String keeper) {
-        List<String> settings = writeTransformed(keeper, "ExtractField field=s", "ReplaceField renames=a:b,b:a");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        assertThat(valuesOf("b", "a")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
-    }
-
-    @Test
-    void aFieldThatIsRenamedOntoAnotherDoesNotTakeItsNull() {
-        List<String> settings =
-                writeTransformed("neither", "ExtractField field=s", "ReplaceField exclude=b renames=a:b");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        assertThat(client.scan(table).readAll().rows())
-                .extracting(row -> String.valueOf(row.get("b")))
-                .containsExactlyInAnyOrder("null", "null", "7");
-    }
-
-    @Test
-    void aDefaultIsRefusedIfAPredicateDecidesWhoseItIs() {
-        List<String> settings =
-                writeTransformed("neither", "ExtractField field=s", "ReplaceField exclude=a renames=b:a predicate=p");
-
-        assertThatThrownBy(worker(settings.toArray(String[]::new))::catchUp)
-                .hasStackTraceContaining("may stand for a null");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "N721: the new field has no default to know it by",
-            withExceptions = MultipleFailuresError.class)
-    void aNullStaysBehindTimestampConverter() {
-        List<String> settings =
-                writeTransformed("neither", "ExtractField field=s", "TimestampConverter field=a target.type=Timestamp");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        List<String> values = valuesOf("a", "b");
-        assertThat(values).hasSize(3);
-        assertSoftly(fault -> fault.assertThat(values).contains("null 0", "null 7"));
-    }
-
-    @Test
-    void aRenamedDefaultIsStoredIfEveryStepKeepsNulls() {
-        List<String> settings = writeTransformed(
-                "connector", "ExtractField field=s", "ReplaceField renames=a:c replace.null.with.default=false");
-
-        worker(settings.toArray(String[]::new)).catchUp();
-
-        assertThat(valuesOf("c", "b")).containsExactlyInAnyOrder("null 0", "null 7", "7 null");
-    }
-
-    private List<String> valuesOf(String first, String second) {
-        return client.scan(table).readAll().rows().stream()
-                .map(row -> row.get(first) + " " + row.get(second))
-                .toList();
-    }
-
-    /** Sends nulls and defaults through Kafka's own transforms, each a name and its settings, and gives the connector's settings. */
-    private List<String> writeTransformed(String keeper, String... transforms) {
-        var settings = new ArrayList<>(List.of(transforms.length == 1 ? "transforms=0" : "transforms=0, 1"));
-        if (keeper.equals("connector")) {
-            settings.addAll(List.of("value.converter=JsonConverter", SinkSettings.REPLACE_NULL + "=false"));
-        }
-        topic.keepsNulls = keeper.equals("worker");
-        var chain = new ArrayList<Transformation<SinkRecord>>();
-        for (String transform : transforms) {
-            List<String> words = List.of(transform.split(" "));
-            Transformation<SinkRecord> step = switch (words.getFirst()) {
-                case "Flatten" -> new Flatten.Value<>();
-                case "ExtractField" -> new ExtractField.Value<>();
-                case "InsertField" -> new InsertField.Value<>();
-                case "TimestampConverter" -> new TimestampConverter.Value<>();
-                default -> new ReplaceField.Value<>();
-            };
-            var own = new HashMap<>(Map.of("type", step.getClass().getName()));
-            words.stream().skip(1).map(word -> word.split("=", 2)).forEach(pair -> own.put(pair[0], pair[1]));
-            own.forEach((name, value) -> settings.add("transforms." + chain.size() + "." + name + "=" + value));
-            step.configure(own);
-            chain.add(step);
-        }
-        var converter = new JsonConverter();
-        converter.configure(Map.of("replace.null.with.default", keeper.equals("neither")), false);
-        String number = "'type': 'int64', 'optional': true, 'default': 7";
-        String inner = "{'field': 's', 'type': 'struct', 'fields': [{'field': 'a', %s}, {'field': 'b', %s}]}"
-                .formatted(number, number);
-        for (String members : List.of("'a': null, 'b': 7", "'a': null, 'b': 0", "'a': 7, 'b': null")) {
-            byte[] bytes = "{'schema': {'type': 'struct', 'fields': [%s]}, 'payload': {'s': {%s}}}"
-                    .formatted(inner, members)
-                    .replace('\'', '"')
-                    .getBytes(StandardCharsets.UTF_8);
-            var converted = converter.toConnectData("clicks", bytes);
-            var record = new SinkRecord("clicks", 0, null, null, converted.schema(), converted.value(), 0);
-            for (Transformation<SinkRecord> step : chain) {
-                record = step.apply(record);
-            }
-            topic.write(record.value(), bytes);
-        }
-        return settings;
-    }
-
-    private void writeExtracted(boolean replacesNulls, String payload) {
-        String number = "'type': 'int64', 'optional': true, 'default': 7";
-        String struct = "'type': 'struct', 'optional': true, 'fields': [{'field': 'a', %s}, {'field': 'b', %s}]"
-                .formatted(number, number);
-        String fields = "{'field': 'before', %s}, {'field': 'after', %s}".formatted(struct, struct);
-        byte[] bytes = "{'schema': {'type': 'struct', 'fields': [%s]}, 'payload': {%s}}"
-                .formatted(fields, payload)
-                .replace('\'', '"')
-                .getBytes(StandardCharsets.UTF_8);
-        var converter = new JsonConverter();
-        topic.keepsNulls = !replacesNulls;
-        converter.configure(Map.of("replace.null.with.default", replacesNulls), false);
-        topic.write(((Struct) converter.toConnectData("clicks", bytes).value()).get("after"), bytes);
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
+                .singleElement()
+                .asString()
+                .contains("offset 2", SinkSettings.REPLACE_NULL);
     }
 
     private void writeDeclared(String fields, String payload) {
@@ -953,7 +741,8 @@ class SinkTest {
                         .getBytes(StandardCharsets.UTF_8);
         var converter = new JsonConverter();
         converter.configure(Map.of(), false);
-        topic.write(converter.toConnectData("clicks", bytes).value(), bytes);
+        var exact = new ExactConverter(converter, false, false);
+        topic.write(exact.toConnectData("clicks", bytes).value(), bytes);
     }
 
     @Test

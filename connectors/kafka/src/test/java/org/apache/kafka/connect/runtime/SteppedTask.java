@@ -26,13 +26,17 @@ public final class SteppedTask implements AutoCloseable {
     private final WorkerSinkTask worker;
 
     /** It commits only when the task asks, or loses partitions. */
-    public SteppedTask(SinkTask task, Consumer<byte[], byte[]> consumer, UnaryOperator<SinkRecord> transform) {
+    public SteppedTask(
+            SinkTask task,
+            Consumer<byte[], byte[]> consumer,
+            Map<String, ?> converterSettings,
+            UnaryOperator<SinkRecord> transform) {
         String json = JsonConverter.class.getName();
         var config = new WorkerConfig(
                 WorkerConfig.baseConfigDef(),
                 Map.of("key.converter", json, "value.converter", json, "offset.flush.interval.ms", "1000000000"));
         var converter = new JsonConverter();
-        converter.configure(Map.of("schemas.enable", "false"), false);
+        converter.configure(converterSettings, false);
         var id = new ConnectorTaskId("web", 0);
         metrics = new ConnectMetrics(UUID.randomUUID().toString(), config, Time.SYSTEM, "cluster");
         var errorMetrics = new ErrorHandlingMetrics(id, metrics);

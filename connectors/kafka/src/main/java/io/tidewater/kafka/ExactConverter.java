@@ -1,0 +1,183 @@
+package io.tidewater.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidewater.api.rows.BadRowException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.storage.Converter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands before the worker's converter of JSON with a schema. That drops the sign of a zero, and it or any transform may replace a
+ * null by its field's default. So such a record is spelt anew, with a schema that has no defaults left to put in.
+ *
+ * @param keepsNulls whether the converter itself gives null for a member that is left out or null, rather than its default
+ * @param wantsDefaults whether the connector asks for defaults in place of nulls
+ */
+record ExactConverter(Converter converter, boolean keepsNulls, boolean wantsDefaults) implements Converter {
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    /** The converter goes by way of a decimal, whose zero has no sign. This one rounds to a zero that has. */
+    private static final JsonNumber NEGATIVE_ZERO = new JsonNumber("-1e-400", -0.0);
+
+    @Override
+    public SchemaAndValue toConnectData(String topic, byte[] bytes) {
+        SchemaAndValue plain = converter.toConnectData(topic, bytes);
+        if (plain.value() == null) {
+            return plain;
+        }
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        Map<?, ?> envelope = text.contains("\"default\"") || text.contains("-0") ? envelopeOf(bytes) : null;
+        if (envelope == null) {
+            return plain;
+        }
+        var spelling = new Spelling(keepsNulls, wantsDefaults);
+        Object schema = envelope.get("schema");
+        Object payload = spelling.of(schema, envelope.get("payload"), true);
+        if (!spelling.differs) {
+            return plain;
+        }
+        var exact = new LinkedHashMap<String, @Nullable Object>();
+        exact.put("schema", wantsDefaults ? schema : withoutDefaults(schema));
+        exact.put("payload", payload);
+        return converter.toConnectData(topic, bytesOf(exact));
+    }
+
+    /** Whether the record needs this converter. */
+    static boolean isNeededBy(Map<?, ?> envelope) {
+        var spelling = new Spelling(false, false);
+        var unused = spelling.of(envelope.get("schema"), envelope.get("payload"), true);
+        return spelling.differs;
+    }
+
+    private static @Nullable Map<?, ?> envelopeOf(byte[] bytes) {
+        try {
+            return OriginalJson.envelopeOf(bytes);
+        } catch (BadRowException refusedOnArrival) {
+            return null;
+        }
+    }
+
+    private static final class Spelling {
+        private final boolean keepsNulls;
+        private final boolean wantsDefaults;
+        boolean differs;
+
+        Spelling(boolean keepsNulls, boolean wantsDefaults) {
+            this.keepsNulls = keepsNulls;
+            this.wantsDefaults = wantsDefaults;
+        }
+
+        /** Writes out the defaults that are meant: for a member that is left out, and for a null that its field cannot hold. */
+        @Nullable
+        Object of(@Nullable Object declared, @Nullable Object value, boolean isGiven) {
+            if (!(declared instanceof Map<?, ?> schema)) {
+                return value;
+            } else if (value == null) {
+                boolean isMeant = keepsNulls || (isGiven && Boolean.TRUE.equals(schema.get("optional")));
+                if (!isMeant && schema.get("default") != null) {
+                    return of(schema, schema.get("default"), true);
+                }
+                differs |= !wantsDefaults && !schema.equals(withoutDefaults(schema));
+                return null;
+            } else if (value instanceof JsonNumber number && number.isNegativeZero()) {
+                boolean hasSign = "float".equals(schema.get("type")) || "double".equals(schema.get("type"));
+                differs |= hasSign;
+                return hasSign ? NEGATIVE_ZERO : value;
+            } else if (value instanceof Map<?, ?> members) {
+                return ofMembers(schema, members);
+            } else if (value instanceof List<?> elements) {
+                return elements.stream()
+                        .map(element -> ofElement(schema, element))
+                        .toList();
+            }
+            return value;
+        }
+
+        private Map<?, ?> ofMembers(Map<?, ?> schema, Map<?, ?> members) {
+            var spelt = new LinkedHashMap<@Nullable Object, @Nullable Object>();
+            if (schema.get("fields") instanceof List<?> fields) {
+                for (Object field : fields) {
+                    Object name = ((Map<?, ?>) field).get("field");
+                    spelt.put(name, of(field, members.get(name), members.containsKey(name)));
+                }
+            } else {
+                members.forEach((key, inner) -> spelt.put(key, of(schema.get("values"), inner, true)));
+            }
+            return spelt;
+        }
+
+        /** A map whose keys are not strings comes as a list of pairs. */
+        private @Nullable Object ofElement(Map<?, ?> schema, @Nullable Object element) {
+            return "map".equals(schema.get("type")) && element instanceof List<?> pair && pair.size() == 2
+                    ? Arrays.asList(
+                            of(schema.get("keys"), pair.get(0), true), of(schema.get("values"), pair.get(1), true))
+                    : of(schema.get("items"), element, true);
+        }
+    }
+
+    private static @Nullable Object withoutDefaults(@Nullable Object declared) {
+        if (declared instanceof List<?> fields) {
+            var bare = new ArrayList<@Nullable Object>();
+            fields.forEach(field -> bare.add(withoutDefaults(field)));
+            return bare;
+        } else if (declared instanceof Map<?, ?> schema) {
+            var bare = new LinkedHashMap<@Nullable Object, @Nullable Object>(schema);
+            bare.remove("default");
+            bare.replaceAll((key, inner) -> "parameters".equals(key) ? inner : withoutDefaults(inner));
+            return bare;
+        }
+        return declared;
+    }
+
+    private static byte[] bytesOf(Map<?, ?> envelope) {
+        var bytes = new ByteArrayOutputStream();
+        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+            write(envelope, json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static void write(@Nullable Object value, JsonGenerator json) throws IOException {
+        if (value instanceof Map<?, ?> members) {
+            json.writeStartObject();
+            for (var member : members.entrySet()) {
+                json.writeFieldName(String.valueOf(member.getKey()));
+                write(member.getValue(), json);
+            }
+            json.writeEndObject();
+        } else if (value instanceof List<?> elements) {
+            json.writeStartArray();
+            for (Object element : elements) {
+                write(element, json);
+            }
+            json.writeEndArray();
+        } else if (value instanceof JsonNumber) {
+            json.writeNumber(value.toString());
+        } else {
+            json.writeObject(value);
+        }
+    }
+
+    @Override
+    public void configure(Map<String, ?> settings, boolean isKey) {
+        converter.configure(settings, isKey);
+    }
+
+    @Override
+    public byte[] fromConnectData(String topic, Schema schema, Object value) {
+        return converter.fromConnectData(topic, schema, value);
+    }
+}
