@@ -24,7 +24,6 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | loads | `--replace` passes a file of no bytes whose name does not end as Arrow's or Parquet's | seen once |
 | memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
 | clients | Python may count any reopening of a stream as having heard its failure, which Java does not | read |
-| Kafka | Another maker's transform that moves a field onto a used name may take the wrong null | read |
 | posts | One wrong `Date` that is far behind gets a node's posts refused until the next. `WaryClock` could date them instead | read |
 | repair | A second `accept-loss` may delete a parent's note that it was whole, and so excuse a sibling's loss | read |
 | loads | A file with tabs whose one column's name has two commas is still split at the commas | seen |
