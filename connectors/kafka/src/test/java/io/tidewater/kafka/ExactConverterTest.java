@@ -120,6 +120,7 @@ class ExactConverterTest {
             try {
                 var step = (Transformation<SinkRecord>)
                         Class.forName("org.apache.kafka.connect.transforms." + words.getFirst() + "$Value")
+                                .asSubclass(Transformation.class)
                                 .getConstructor()
                                 .newInstance();
                 step.configure(settings);
