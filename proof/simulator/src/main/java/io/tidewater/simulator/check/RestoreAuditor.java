@@ -36,6 +36,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a restored cluster's bucket against what the old cluster's clients sent and were told. */
@@ -154,17 +156,50 @@ public final class RestoreAuditor {
         ledger.positions().check(home, version, version.withRemoved(ids), oldId, began);
     }
 
-    /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */
     private void checkStream(@Nullable StreamState stream, List<Batch> sent, BitSet held, long began) {
         // A loss stops a stream whose offset no longer fits, or forgets it and stops a stand-in.
-        TableName table = sent.getFirst().session.table;
-        boolean isStopped = stream == null ? ledger.losses().wasShutSince(table, 0) : stream.epoch() == Long.MAX_VALUE;
-        if (isStopped
-                && !ledger.losses()
-                        .isSound(table, sent.getFirst().session.opened.name())) {
+        Session first = sent.getFirst().session;
+        boolean isStruck = !ledger.losses().isSound(first.table, first.opened.name());
+        boolean mayBeForgotten = isStruck && ledger.losses().wasShutSince(first.table, 0);
+        if (stream == null ? mayBeForgotten : isStruck && stream.epoch() == Long.MAX_VALUE) {
             world.coverage().count("a stopped stream was restored");
             return;
         }
+        // An open that was under way at the loss begins a forgotten stream anew, once the stand-in is deleted.
+        if (mayBeForgotten
+                && stream != null
+                && sinceForgetting(stream, sent)
+                        .anyMatch(later -> endOf(later, held, began).fits(stream))) {
+            return;
+        }
+        End end = endOf(sent, held, began);
+        require(
+                end.fits(stream),
+                "the restored table holds " + end.rows + " rows of " + first + ", ending with one of " + end.cursors
+                        + ", yet has it as " + stream);
+    }
+
+    /** The batches from each later writer on that was given offset 0, and none if the last writer sent none. */
+    private static Stream<List<Batch>> sinceForgetting(StreamState stream, List<Batch> sent) {
+        return IntStream.rangeClosed(1, sent.size())
+                .filter(from -> from == sent.size()
+                        ? WriterTokens.counterIn(stream.token())
+                                > WriterTokens.counterIn(
+                                        sent.getLast().session.opened.token())
+                        : sent.get(from - 1).session.precedes(sent.get(from).session)
+                                && sent.get(from).session.opened.nextOffset() == 0)
+                .mapToObj(from -> sent.subList(from, sent.size()));
+    }
+
+    private record End(long rows, List<@Nullable String> cursors) {
+        boolean fits(@Nullable StreamState stream) {
+            return rows == (stream == null ? 0 : stream.nextOffset())
+                    && cursors.contains(stream == null ? null : stream.cursor());
+        }
+    }
+
+    /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */
+    private static End endOf(List<Batch> sent, BitSet held, long began) {
         long rows = 0;
         var cursors = new ArrayList<@Nullable String>();
         cursors.add(null);
@@ -178,11 +213,7 @@ public final class RestoreAuditor {
                 cursors.add(batch.cursor());
             }
         }
-        require(
-                rows == (stream == null ? 0 : stream.nextOffset())
-                        && cursors.contains(stream == null ? null : stream.cursor()),
-                "the restored table holds " + rows + " rows of " + sent.getFirst().session + ", ending with one of "
-                        + cursors + ", yet has it as " + stream);
+        return new End(rows, cursors);
     }
 
     private void require(boolean holds, String otherwise) {
