@@ -264,4 +264,11 @@ def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: Sec
         ask_worker(worker, "PUT", "/connectors/web/config", settings | {"transforms": "after"})
         ask_worker(worker, "PUT", "/connectors/web/resume")
         assert ids_once_there("x") == ["0", "2", "x"]
+
+    def traces(connector: str) -> str:
+        tasks = ask_worker(worker, "GET", f"/connectors/{connector}/status")["tasks"]
+        return "".join(task.get("trace", "") for task in tasks)
+
+    ask_worker(worker, "PUT", "/connectors/hasty/config", settings | {"consumer.override.enable.auto.commit": "true"})
+    wait_until(lambda: "enable.auto.commit to false" in traces("hasty"), "the task to refuse automatic commits")
     assert "This release of Connect hides" not in (kafka.directory / "first.log").read_text()

@@ -20,8 +20,13 @@ abstract sealed class BrokenRun extends ConnectException {
         /** Its cursor is known to have been higher, or has come through a restore or an accepted loss. */
         final boolean wentBack;
 
-        TableIsBehind(TableName table, long cursor, boolean wentBack) {
-            super(table + (wentBack ? " has lost its" : " may lack") + " records from offset " + cursor + " on");
+        /** It may also lack records that a later leader has put at earlier offsets. */
+        final boolean missedElection;
+
+        TableIsBehind(TableName table, long cursor, boolean wentBack, boolean missedElection) {
+            super(table + (wentBack ? " has lost its" : " may lack") + " records from offset " + cursor + " on"
+                    + (missedElection ? ", and perhaps earlier ones of a later leader" : ""));
+            this.missedElection = missedElection;
             this.cursor = cursor;
             this.wentBack = wentBack;
         }

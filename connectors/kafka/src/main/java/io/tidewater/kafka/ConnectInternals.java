@@ -26,16 +26,24 @@ final class ConnectInternals implements Host {
     private final @Nullable Object task;
     private final @Nullable Metadata metadata;
     private final String resetStrategy;
+    private final boolean commitsByItself;
 
     ConnectInternals(SinkTaskContext context) {
         task = follow(context, "sinkTask");
         Object consumer = follow(context, "consumer", "delegate");
         resetStrategy = String.valueOf(follow(consumer, "subscriptions", "defaultResetStrategy"))
                 .toLowerCase(Locale.ROOT);
+        commitsByItself = Boolean.TRUE.equals(follow(consumer, "autoCommitEnabled"))
+                || Boolean.TRUE.equals(follow(consumer, "coordinator", "autoCommitEnabled"));
         metadata = follow(consumer, "metadata") instanceof Metadata found ? found : null;
         if (metadata == null) {
             LOG.warn("This release of Connect hides its topics' ids, so the sink has to trust each broker's");
         }
+    }
+
+    /** Whether the consumer commits offsets whose rows may not be stored. Those would pass for an operator's. */
+    boolean commitsByItself() {
+        return commitsByItself;
     }
 
     @Override

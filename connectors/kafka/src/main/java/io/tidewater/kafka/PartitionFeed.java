@@ -60,6 +60,9 @@ final class PartitionFeed {
     /** The consumer has passed no record before it that Kafka still had. */
     private long fetched;
 
+    /** The first offset that Kafka had when the run began. */
+    private long earliest;
+
     private @Nullable Place firstUnsent;
     private long unsentBytes;
 
@@ -100,8 +103,14 @@ final class PartitionFeed {
         return fetched;
     }
 
-    void fetchedUpTo(long offset) {
+    private void fetchedUpTo(long offset) {
         fetched = Math.max(fetched, offset);
+    }
+
+    void seekTo(long offset, long earliestOffset) {
+        earliest = earliestOffset;
+        fetchedUpTo(offset);
+        pass(Seek.NEEDED);
     }
 
     /** Takes the seek one step on, if it is at this one. */
@@ -294,11 +303,18 @@ final class PartitionFeed {
 
     private void requireEarlierRecords(TableName table, Cursor cursor, boolean wasRepaired) {
         long from = ledger.lists(table) ? cursor.offset() : Math.max(cursor.offset(), ledger.skippedBefore());
-        if (from >= ledger.offsetOf(table, wasRepaired)) {
+        long expected = ledger.offsetOf(table, wasRepaired);
+        boolean isBehind = from < expected;
+        // The ledger has no room for epochs, so after a repair any change of leader may have been an unclean one.
+        boolean missedElection = wasRepaired
+                && (first.last().hasLaterLeaderThan(cursor) || reached.hasLaterLeaderThan(cursor))
+                && Math.min(first.offset(), expected) > earliest;
+        if (!isBehind && !missedElection) {
             return;
         }
         if (!cursor.equals(Cursor.NONE)) {
-            throw new BrokenRun.TableIsBehind(table, from, ledger.lists(table) || wasRepaired);
+            throw new BrokenRun.TableIsBehind(
+                    table, from, isBehind && (ledger.lists(table) || wasRepaired), missedElection);
         }
         // A stream that was deleted has left its rows, so reading again could double them.
         if (ledger.lists(table)) {

@@ -218,8 +218,7 @@ final class Sink implements AutoCloseable {
                         long offset = feedOf(partition).bookmark().place().seekOffset(earliest);
                         offset = host.maySkipAhead() ? Math.max(offset, earliest) : offset;
                         context.offset(partition, offset);
-                        feedOf(partition).fetchedUpTo(offset);
-                        feedOf(partition).pass(Seek.NEEDED);
+                        feedOf(partition).seekTo(offset, earliest);
                     });
         }
         var unused = askLeaders(waiting, CompletableFuture::isCompletedExceptionally);
@@ -438,7 +437,9 @@ final class Sink implements AutoCloseable {
                 && topics.mayBeCompacted(partition.topic())) {
             throw cannotRefill(behind, "compaction may have removed some from " + partition);
         }
-        long from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
+        long from = behind.missedElection
+                ? earliest
+                : Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
         if (from == earliest) {
             reached.ledger().forgetUnlistedBefore(earliest);
         }

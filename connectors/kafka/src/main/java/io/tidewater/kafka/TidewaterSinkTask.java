@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,15 @@ public final class TidewaterSinkTask extends SinkTask {
     @Override
     public void start(Map<String, String> given) {
         var settings = new SinkSettings(given);
+        var host = new ConnectInternals(context);
+        if (host.commitsByItself()) {
+            throw new ConnectException("with enable.auto.commit, the consumer commits records before they are stored."
+                    + " Set consumer.override.enable.auto.commit to false in the connector");
+        }
         // Connect does not restart a failed task, so one that starts during an outage waits for its end.
         Tidewater client = settings.client().connectTimeout(null).build();
         try {
-            sink = new Sink(
-                    settings, context, new ConnectInternals(context), client, new Brokers(settings), System::nanoTime);
+            sink = new Sink(settings, context, host, client, new Brokers(settings), System::nanoTime);
         } catch (RuntimeException e) {
             client.close();
             throw e;

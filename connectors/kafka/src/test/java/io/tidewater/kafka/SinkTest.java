@@ -932,6 +932,46 @@ class SinkTest {
         assertThat(ids(table)).isEqualTo(upTo(10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 1", "2, 3", "2, 6", "0, 1"})
+    void aRestoreToBeforeAnUncleanElectionLosesNoRecordThatReusedAnOffset(int kept, int reusing) {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.electLeaderWith(kept);
+        topic.writeIds(5, 5L + reusing);
+        FakeWorker running = worker();
+        running.offset(topic.partition, kept);
+        running.catchUp();
+        assertThat(ids(table)).isEqualTo(upTo(5 + reusing));
+        restore.run();
+        topic.writeIds(5L + reusing, 6L + reusing);
+
+        worker().poll().pollBefore(1).commit();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(6 + reusing));
+    }
+
+    @Test
+    void aRestoreToBeforeACleanElectionDoublesNothingAndUndoesNoSkip() {
+        List.of("clicks", "busy", "busy").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
+        topic.setOffset(2);
+        topic.write(Map.of("id", 3, "kind", "clicks"));
+        worker(byKind).catchUp();
+        Runnable restore = node.backUp(table);
+        topic.electLeaderWith(topic.end);
+        topic.write(Map.of("id", 4, "kind", "busy"));
+        worker(byKind).catchUp();
+        restore.run();
+        topic.write(Map.of("id", 5, "kind", "clicks"));
+
+        worker(byKind).catchUp();
+
+        assertThat(ids(table)).containsExactly(3L, 5L);
+        assertThat(ids(namespace + ".busy")).containsExactly(2L, 4L);
+    }
+
     @Test
     void anUncleanElectionIsNoticedThoughAMarkerHasTheLastRecordsOffset() {
         topic.writeIds(0, 5);
