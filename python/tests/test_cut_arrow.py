@@ -5,13 +5,12 @@ import json
 from contextlib import closing
 from http.client import HTTPConnection
 from types import SimpleNamespace
-from urllib.request import Request, urlopen
 from uuid import uuid4
 
 import pandas
 import pyarrow as pa
 import pytest
-from conftest import Cluster, known
+from conftest import Cluster
 from test_values import post
 
 from tidewater import Client, TidewaterError, _parquet, _schema
@@ -72,14 +71,10 @@ def test_a_body_that_came_out_empty_replaces_no_rows(tw: Client, cluster: Cluste
     assert post(cluster, f"{job}/commit-parts", json.dumps(of_parts).encode()).get("code") == "bad_rows"
     assert tw.scan(table).count() == 2
 
-    with urlopen(Request(f"{cluster.urls[0]}/v1/tables{commit}", method="POST")) as without_a_body:
-        of_parts |= {"handle": json.load(without_a_body)["handle"], "parts": []}
+    post(cluster, f"{job}/commit-parts", json.dumps(of_parts | {"parts": []}).encode())
     assert tw.scan(table).count() == 1
-    post(cluster, f"{job}/commit-parts", json.dumps(of_parts).encode())
-    assert tw.scan(table).count() == 0
 
 
-@known("N127: an empty file that is sent with no content type is byte for byte the documented commit without rows")
 def test_nor_does_one_without_a_content_type(tw: Client, cluster: Cluster) -> None:
     table = tw.create_table(f"cut.t{uuid4().hex}", {"id": "int64"}).name
     post(cluster, f"/{table}/rows", b'{"id": 1}')
@@ -88,10 +83,9 @@ def test_nor_does_one_without_a_content_type(tw: Client, cluster: Cluster) -> No
 
     with closing(HTTPConnection(cluster.urls[0].removeprefix("http://"))) as node:
         node.request("POST", commit, body=b"")
-        assert node.getresponse().status in (200, 400)
+        assert "commit-parts" in json.load(node.getresponse()).get("message", "")
 
-    if tw.scan(table).count() == 0:
-        pytest.fail("the rows were replaced by nothing")
+    assert tw.scan(table).count() == 1
 
 
 @pytest.mark.parametrize(("index", "count"), [([9, 77, 501], 0), ([1, 1, 2], 6)])

@@ -230,7 +230,7 @@ paths:
       operationId: commit
       summary: Stores one batch of rows, or none, with a cursor. Safe to send again unchanged.
       parameters:
-        - {name: replace, in: query, description: A filter. The table's rows that pass it go in the same step., schema: {type: string}}
+        - {name: replace, in: query, description: A filter. The table's rows that pass it go in the same step. The body must not be empty., schema: {type: string}}
         - {name: handle, in: query, required: true, schema: {type: string}}
         - {name: cursor, in: query, schema: {type: string}}
       requestBody:

@@ -140,7 +140,7 @@ class TokensAndTlsTest {
                                         .ok()
                                         .get("handle")
                                         .asText(),
-                        "")
+                        "[]")
                 .status();
         int revision = 0;
         for (Http node : List.of(stranger, new Http(peer, Map.of(), trusting(keys)))) {

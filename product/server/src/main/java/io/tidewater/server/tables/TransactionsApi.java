@@ -99,7 +99,8 @@ public final class TransactionsApi {
         byte[] rows = exchange.takeBody();
         Optional<String> replace = given.text("replace");
         if (replace.isPresent()) {
-            if (cameOutEmpty(exchange, rows)) {
+            // Senders give an empty file the same bytes as no body at all.
+            if (IntStream.range(0, rows.length).allMatch(at -> BLANKS.indexOf(rows[at] & 0xFF) >= 0)) {
                 throw replacesByNothing("the body is empty");
             }
             replace(exchange, writer, rows, replace.get());
@@ -178,18 +179,11 @@ public final class TransactionsApi {
                 .reversed();
     }
 
-    /** A request that announces no body has none on purpose. */
-    private static boolean cameOutEmpty(Exchange exchange, byte[] body) {
-        boolean announced = body.length > 0
-                || exchange.header("content-type") != null
-                || exchange.header("transfer-encoding") != null;
-        return announced && IntStream.range(0, body.length).allMatch(at -> BLANKS.indexOf(body[at] & 0xFF) >= 0);
-    }
-
     private static TidewaterException replacesByNothing(String why) {
         return new TidewaterException(
                 ErrorCode.BAD_ROWS,
-                why + ", as after a failed export, so nothing was replaced. To remove the rows that pass the filter"
+                why
+                        + ", as after a failed export, so this request replaced nothing. To remove the rows that pass the filter"
                         + " and store none, send commit-parts with \"parts\": []");
     }
 
