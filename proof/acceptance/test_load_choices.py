@@ -396,18 +396,17 @@ def test_a_column_that_is_named_by_a_year_has_a_say_in_its_type(cluster: Cluster
 
 def test_alone_such_a_file_is_told_why_it_brings_no_column(cluster: Cluster) -> None:
     place("x.csv").write_text("country,2023\nPeru,5\nChad,7\n")
-    said = cluster.run("append", gaining(cluster, "country string"), "x.csv", expect=1).stderr.decode()
+    said = cluster.run("append", gaining(cluster, "country string, n long"), "x.csv", expect=1).stderr.decode()
     assert "x.csv can bring no column" in said and "looks like a row of values" in said, said
 
 
-@known("N388: a header that has a number cannot be told from a first row that holds a column's name")
-def test_a_header_brings_a_column_that_is_named_by_a_year(cluster: Cluster) -> None:
-    place("x.csv").write_text("country,2023\nPeru,5\nChad,7\n")
-    command = [LAUNCHER, "append", table := gaining(cluster, "country string"), "x.csv"]
-    subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
+def test_a_header_that_names_every_column_brings_one_that_is_named_by_a_year(cluster: Cluster) -> None:
+    table = gaining(cluster, "country string")
+    for year in (2023, 2024):
+        place("x.csv").write_text(f"Country,{year}\nPeru,5\nChad,7\n")
+        cluster.run("append", table, "x.csv")
     stored = cluster.scan(table)
-    with the_fault():
-        assert stored.shape == (2, 2)
+    assert (stored.num_rows, stored.column_names) == (4, ["country", "2023", "2024"])
 
 
 def test_a_first_row_that_holds_a_columns_name_is_no_header(cluster: Cluster) -> None:
@@ -439,13 +438,46 @@ def test_but_months_may_name_columns(cluster: Cluster) -> None:
     assert cluster.scan(table).shape == (2, 4)
 
 
-@known("N675: with no table to go by, a first row of text and 007 looks like a header of months")
 def test_no_table_is_made_like_a_first_row_of_codes(cluster: Cluster) -> None:
     place("x.csv").write_text("ann,007\nbo,8\n")
-    command = [LAUNCHER, "table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv"]
-    made = subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
-    with the_fault():
-        assert made.returncode == 1
+    said = cluster.run("table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv", expect=1).stderr
+    assert b"looks like a row of values" in said
+
+
+@pytest.mark.parametrize("index", [True, False])
+def test_names_may_hold_more_commas_than_the_header_has_tabs(cluster: Cluster, index: bool) -> None:
+    pd.DataFrame({"id": [1], "town, county, state, land": ["a, b, c, d"]}).to_csv("x.csv", sep="\t", index=index)
+    assert load(cluster, "x.csv", columns='id long, "town, county, state, land" string') == [(1, "a, b, c, d")]
+
+
+@pytest.mark.parametrize("orient", ["index", "split"])
+def test_a_series_in_json_is_not_taken_for_one_row(cluster: Cluster, orient: str) -> None:
+    pd.Series([5, 7], name="n").to_json("x.json", orient=orient)
+    table = gaining(cluster, "n long")
+    assert b"to_frame()" in cluster.run("append", table, "x.json", expect=1).stderr
+    assert cluster.scan(table).shape == (0, 1)
+
+    place("x.json").write_text(place("x.json").read_text() + "\n")
+    cluster.run("append", table, "x.json")
+    assert cluster.scan(table).num_rows == 1
+
+
+SPARKS = "out/part-00000-13939d14-fbea-49fb-84da-f7401b4a4568-c000.csv"
+
+
+@pytest.mark.parametrize("cell", [r'"a\\b,c"', r'"say \"hi\", ok"', r'"5\""'])
+def test_sparks_escapes_are_not_taken_for_text(cluster: Cluster, cell: str) -> None:
+    place(SPARKS).write_text(f"id,t\n0,{cell}\n")
+    assert "Spark escapes with backslashes" in refusal(cluster, "out", columns="id long, t string")
+
+
+def test_but_backslashes_that_are_text_are_loaded(cluster: Cluster) -> None:
+    def loaded(name: str, cells: list[str], *flags: str) -> list[str]:
+        place(name).write_text("id,t\n" + "".join(f"{n},{cell}\n" for n, cell in enumerate(cells)))
+        return [text for _, text in load(cluster, name, *flags, columns="id long, t string")]
+
+    assert loaded(SPARKS, [r"a\\b", r'"a\b,c"', r'"[""a\\b""]"']) == [r"a\\b", r"a\b,c", r'["a\\b"]']
+    assert loaded(SPARKS, [r'"a\\b,c"'], "--quoting", "csv") == loaded("x.csv", [r'"a\\b,c"']) == [r"a\\b,c"]
 
 
 def test_a_name_may_hold_a_comma_after_a_leading_tab(cluster: Cluster) -> None:

@@ -1,5 +1,6 @@
 """A job that is made of commands stores and reads what it meant, whatever happens between two of them."""
 
+import gzip
 import json
 import re
 import shlex
@@ -95,13 +96,13 @@ def test_an_empty_input_empties_no_day_unless_that_is_asked_for(cluster: Cluster
     assert stored(cluster, table) == FIRST_ROWS[:1]
 
 
-@pytest.mark.parametrize("name", ["b.arrow", "b.FEATHER", "b.parquet"])
+@pytest.mark.parametrize("name", ["b.arrow", "b.FEATHER", "b.parquet", "b.csv", "b.jsonl", "000000_0", "b.jsonl.gz"])
 def test_nor_does_a_file_that_was_never_written_take_its_share(
     cluster: Cluster, table: str, tmp_path: Path, name: str
 ) -> None:
     (tmp_path / "a.csv").write_text("id,day\n50,5\n")
-    for empty in (name, "none.csv", "000000_0"):
-        (tmp_path / empty).touch()
+    (tmp_path / "none.csv").write_text("id,day\n")
+    (tmp_path / name).write_bytes(gzip.compress(b"") if name.endswith(".gz") else b"")
     words = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
     words += ["--replace", "day = 5", "--yes"]
 
@@ -110,6 +111,34 @@ def test_nor_does_a_file_that_was_never_written_take_its_share(
 
     (tmp_path / name).unlink()
     assert b"Committed 1 row" in cluster.run(*words).stdout
+
+
+def test_nor_does_a_pipe_that_gave_nothing(cluster: Cluster, table: str) -> None:
+    row = b'{"id": 50, "day": 5}\n'
+    part = cluster.run("transaction", "stage", table, "-", "--format", "jsonl", stdin=row).stdout.decode()
+    words = ["transaction", "commit", table, "job", "-", "--format", "jsonl", "--part", part]
+    words += ["--handle", opened(cluster, table), "--replace", "day = 5", "--yes"]
+
+    assert b"has no bytes" in cluster.run(*words, stdin=b"", expect=1).stderr
+    assert stored(cluster, table) == FIRST_ROWS
+    assert b"Committed 1 row and 1 part" in cluster.run(*words, stdin=row).stdout
+
+
+@pytest.mark.parametrize("name", ["b.arrow", "b.parquet"])
+def test_no_part_or_cursor_passes_over_a_file_that_was_never_written(
+    cluster: Cluster, table: str, tmp_path: Path, name: str
+) -> None:
+    (tmp_path / "a.csv").write_text("id,day\n50,5\n")
+    for empty in (name, "none.jsonl", "000000_0"):
+        (tmp_path / empty).touch()
+    stage = ["transaction", "stage", table, str(tmp_path)]
+    store = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
+
+    for words in (stage, store):
+        assert f"{name} has no bytes" in cluster.run(*words, expect=1).stderr.decode()
+
+    (tmp_path / name).unlink()
+    assert cluster.json(*stage)["rows"] == cluster.json(*store)["rows"] == 1
 
 
 def test_a_follower_hears_of_every_replacement_whose_rows_it_gets(cluster: Cluster, table: str) -> None:

@@ -8,4 +8,4 @@ Found by an independent model-run test of the fixes to the clients. The table ga
 
 **Test.** `test_a_first_row_that_holds_a_columns_name_is_no_header` in `test_load_choices.py`, which failed first.
 
-**Cost.** A header such as `country,2023` cannot bring its column alone, as in 0.3.0. Add the column first.
+**Cost.** A header such as `country,2023` brings its column alone only if it [names all of the table's](n388-header-of-years.md). Otherwise add the column first, as in 0.3.0.

@@ -8,3 +8,6 @@
 The first fix kept it only in a header without other separators, and a later test found that it missed the name `city, state` (N677).
 
 **Test.** `test_a_leading_tab_shows_the_separator_of_a_single_column` and `test_a_name_may_hold_a_comma_after_a_leading_tab` in `test_load_choices.py`, which failed first.
+
+**More commas than tabs (the rest of N677).** A tab only won a tie, so `town, county, state` was still split at its commas. No column's name may hold a tab, so a header's tabs are either separators or padding.
+They now win if the next line has as many, and none stands beside another separator or at the end. `test_names_may_hold_more_commas_than_the_header_has_tabs` failed first.

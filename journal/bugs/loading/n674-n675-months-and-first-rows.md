@@ -1,4 +1,4 @@
-# N674, N675: A header of months was refused, and more first rows were lost (partly open)
+# N674, N675: A header of months was refused, and more first rows were lost
 
 **Found by** an independent model-run test of [N565's fix](n565-headerless-csv-with-date-order.md).
 
@@ -12,4 +12,15 @@
 
 **Cost.** A file that shares no column with its table brings none if one of its names is like that. Add one of them first.
 
-**Open.** `table create --like` has no table to go by, and takes `ann,007` for a header, as 0.3.0 does. Refusing it was N674. `test_no_table_is_made_like_a_first_row_of_codes` is expected to fail.
+## `table create --like`
+
+It has no table to go by, and took `ann,007` for a header, as 0.3.0 does. Refusing every such line was N674.
+
+**Fix.** It compares each name with the values below it. A line is refused if some name is spelt like its column's numbers or codes, and none stands out from its own.
+Numbers of up to four digits that count in steps are labels, such as `01,02,03` or `00,06,12`. Asking only that they rise would have refused a year that begins in October.
+
+**Tests.** `test_no_table_is_made_like_a_first_row_of_codes`, which failed first. `TwoReadingsTest` has six first rows and ten headers.
+
+**Cost.** A header with a single month, such as `product,01`, needs `--columns`.
+
+**Limit.** A first row that is all words, or whose codes happen to count in steps, is still a header. Nothing in the file says otherwise.

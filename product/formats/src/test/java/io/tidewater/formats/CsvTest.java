@@ -177,6 +177,7 @@ class CsvTest {
                 plain.notation(),
                 null,
                 null,
+                false,
                 plain.emptyRows(),
                 last -> unended.add(last.line() + " " + last.asInput()));
 

@@ -56,6 +56,44 @@ class TwoReadingsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"a,b,\tc\n1,2,\t3\n", "a,b,c\t\n1,2,3\t\n", "a\t,b,c\n1\t,2,3\n"})
+    void aStrayTabDoesNotWin(String text) throws IOException {
+        assertThat(Inputs.infer(CSV, text).size()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ann,007\nbo,8\n",
+                "ann,00501,00502\nbo,00601,00777\n",
+                "ann,5\nbo,00502\n",
+                "ann,01/02/2024\nbo,03/02/2024\n",
+                "ann,1.5,NA\nbo,2.5,7\n",
+                "ann,NA\nbo,NA\n"
+            })
+    void aFirstLineThatIsSpeltLikeItsRowsIsNoHeader(String text) {
+        assertThatThrownBy(() -> Inputs.infer(CSV, text)).hasMessageContainingAll("line 1", "a row of values");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "product,01,02\nnuts,1,2\n",
+                "place,00,06,12,18\nOslo,1,2,3,4\n",
+                "product,10,11,12,01,02\nnuts,1,2,3,4,5\n",
+                "product,2024-01\nnuts,1\n",
+                "product,01/02/2024,01/03/2024\nnuts,1,2\n",
+                "product,NA,EU\nnuts,1,2\n",
+                "zip,01\n00501,5\n",
+                "0,1\nann,00501\n",
+                "name,1\nann,yes please\n",
+                "name,NA\n"
+            })
+    void butLabelsAreOne(String text) throws IOException {
+        assertThat(String.join(",", Inputs.infer(CSV, text).names())).isEqualTo(text.substring(0, text.indexOf('\n')));
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "2024-01-31 10:00:00,123"                         | timestamp
             "2024-01-31 10:00:00 "                            | timestamp
@@ -76,7 +114,7 @@ class TwoReadingsTest {
 
     private static RowBatch read(String text, Quoting quoting) throws IOException {
         CsvOptions plain = CsvOptions.DEFAULTS;
-        var options = new CsvOptions(UTF_8, 0, plain.notation(), quoting, null, plain.emptyRows(), null);
+        var options = new CsvOptions(UTF_8, 0, plain.notation(), quoting, null, false, plain.emptyRows(), null);
         return RowBatch.concat(Inputs.drain(
                 CSV.reader(new ByteArrayInputStream(text.getBytes(UTF_8)), TITLES, options, Reading.PLAIN)));
     }

@@ -25,6 +25,7 @@ import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.file.JoinedFiles;
 import io.tidewater.formats.file.Spool;
+import io.tidewater.formats.json.PandasSeries;
 import io.tidewater.parquet.LocalParquetFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -150,13 +151,23 @@ public final class Input {
     }
 
     public Schema inferSchema() throws IOException {
+        refuseSeries(_ -> false);
         return folders.addTo(ownSchema());
+    }
+
+    private void refuseSeries(Predicate<String> isColumn) throws IOException {
+        if (streamed.equals(Optional.of(FileFormat.JSONL))) {
+            try (InputStream in = Channels.newInputStream(openOnDisk())) {
+                PandasSeries.refuse(Gunzip.ifGzipped(in), isColumn);
+            }
+        }
     }
 
     /** Reads it once more than loading it does, so a pipe is kept on disk. Gives the reason if it cannot be read. */
     Optional<TidewaterException> show(Schema table, NewColumns columns) throws IOException {
         pin();
         try {
+            refuseSeries(column -> table.indexOf(column) >= 0);
             if (streamed.isPresent()) {
                 try (InputStream in = open()) {
                     streamed.get().show(in, table, csv.ofWholeInput(), notes, columns);
@@ -235,15 +246,25 @@ public final class Input {
         return Optional.ofNullable(unendedLine);
     }
 
-    /** An empty Arrow or Parquet file has a schema, so one of no bytes may stand for rows that were never written. */
+    /** An empty Arrow or Parquet file still has a schema. */
+    boolean isNamedAsNeverEmpty() {
+        return InputFlags.isNamedParquet(name) || FileFormat.ofFileName(name).equals(Optional.of(FileFormat.ARROW));
+    }
+
+    /** A failed export leaves no bytes, or gzips none. A pipe is kept on disk. */
     void refuseIfNeverWritten() throws IOException {
-        boolean isNeverEmpty =
-                InputFlags.isNamedParquet(name) || FileFormat.ofFileName(name).equals(Optional.of(FileFormat.ARROW));
-        if (file != null && isNeverEmpty && Files.size(file) == 0) {
+        boolean hasNoBytes;
+        try (InputStream in = Channels.newInputStream(openOnDisk())) {
+            hasNoBytes = Gunzip.ifGzipped(in).read() < 0;
+        } catch (TidewaterException leftToTheLoad) {
+            return;
+        }
+        if (hasNoBytes) {
             throw new TidewaterException(
                     ErrorCode.BAD_ROWS,
-                    name + " has no bytes, so its writer may have died, and this run replaced nothing."
-                            + " Write it again, or delete it if it should have no rows");
+                    (name.equals(STDIN) ? "the input" : name)
+                            + " has no bytes, so its writer may have died, and this run changed nothing."
+                            + " Write it again, or leave it out if it should have no rows");
         }
     }
 

@@ -120,6 +120,7 @@ public final class InputFlags {
                 new Notation(dateOrder, decimalMark),
                 quoting,
                 CsvOptions.separatorNamedBy(fileName),
+                CsvOptions.isNamedBySpark(fileName),
                 keepEmptyRows ? new EmptyRows.Kept() : byDefault,
                 allowUnendedLine ? null : unendedLine);
     }

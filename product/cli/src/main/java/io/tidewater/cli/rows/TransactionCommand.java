@@ -185,7 +185,8 @@ public final class TransactionCommand implements Group {
                 }
             }
             AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-            if (replace != null) {
+            // A lone input without rows is refused below.
+            if (replace != null && load.inputs().size() + staged.size() > 1) {
                 for (Input input : load.inputs()) {
                     input.refuseIfNeverWritten();
                 }
@@ -232,7 +233,11 @@ public final class TransactionCommand implements Group {
             throws IOException {
         var notes = new Notes(terminal);
         List<Input> inputs = Input.allOf(files, flags, terminal, notes);
-
+        for (Input input : inputs) {
+            if (input.isNamedAsNeverEmpty() && !input.isPipe()) {
+                input.refuseIfNeverWritten();
+            }
+        }
         return new AtomicLoad(inputs, notes, session, terminal);
     }
 

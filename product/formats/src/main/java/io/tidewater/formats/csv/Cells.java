@@ -79,6 +79,30 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         return false;
     }
 
+    /** Whether some quoted value has backslashes, and they and its quotes are all spelt as Spark would escape them. */
+    boolean mayHaveEscapes() {
+        for (int cell = 0; cell < count; cell++) {
+            if (quoted[cell] && mayHaveEscapes(from(cell), to(cell))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean mayHaveEscapes(int from, int to) {
+        boolean any = false;
+        boolean escaped = false;
+        for (int at = from; at < to; at++) {
+            char c = text[at];
+            if (escaped ? c != '\\' && c != '"' : c == '"') {
+                return false;
+            }
+            escaped = !escaped && c == '\\';
+            any |= escaped;
+        }
+        return any && !escaped;
+    }
+
     /** The record with commas between its values, which reads the same without any flag for its layout. */
     String asPlainCsv() {
         return IntStream.range(0, count)

@@ -22,6 +22,7 @@ final class CsvColumnGuess {
     private final Notation notation;
     private int sampled;
     private int amountsOrDates;
+    private int withoutLetters;
     private boolean onlyAddresses = true;
     private @Nullable String cause;
 
@@ -47,7 +48,21 @@ final class CsvColumnGuess {
         if (sampled < SAMPLE) {
             sampled++;
             amountsOrDates += AMOUNT_OR_DATE.matcher(value).matches() ? 1 : 0;
+            withoutLetters += hasDigitsButNoLetter(value) ? 1 : 0;
         }
+    }
+
+    static boolean hasDigitsButNoLetter(String cell) {
+        return cell.chars().anyMatch(Character::isDigit) && cell.chars().noneMatch(Character::isLetter);
+    }
+
+    /** Such as 00501 or 31/01/2024. */
+    boolean holdsMostlyCodes() {
+        return 2 * withoutLetters > sampled;
+    }
+
+    boolean isEmpty() {
+        return sampled == 0;
     }
 
     /** To be called after the last value. */

@@ -9,14 +9,18 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Finds the schema of a CSV input from all its rows, so that the last row cannot fail a load that the first began. */
 public final class CsvInference {
+    private static final int MOST_DIGITS_IN_A_LABEL = 4;
+
     private final CsvInput input;
     private final Notation notation;
     private final List<CsvColumnGuess> guesses;
@@ -33,7 +37,15 @@ public final class CsvInference {
     }
 
     public static Schema infer(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
-        return new CsvInference(new CsvInput(in, options, notes), options.notation()).infer(notes);
+        var inference = new CsvInference(new CsvInput(in, options, notes), options.notation());
+        long line = inference.input.line();
+        var surprises = new ArrayList<String>();
+        Schema schema = inference.infer(surprises::add);
+        if (inference.namesBlendIn(schema.fields())) {
+            throw noHeader("a row of values", line);
+        }
+        surprises.forEach(notes);
+        return schema;
     }
 
     /** Shows its cells as evidence, to which other inputs may add. A line of only the table's columns is a header. */
@@ -44,7 +56,7 @@ public final class CsvInference {
         List<String> names = inference.input.names();
         var known = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         table.names().forEach(name -> known.add(name.strip()));
-        if (names.stream().map(String::strip).allMatch(known::contains)) {
+        if (names.stream().map(String::strip).allMatch(known::contains) || inference.namesAllOf(table)) {
             inference.seeRows();
         } else {
             long line = inference.input.line();
@@ -60,6 +72,17 @@ public final class CsvInference {
                 guess.surprise(names.get(i)).ifPresent(notes);
             }
         }
+    }
+
+    /** No row of values spells every column's name. Columns such as 2023 do not count, since files bring them in turn. */
+    private boolean namesAllOf(Schema table) {
+        var named = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        named.addAll(input.names());
+        List<String> words = table.names().stream()
+                .map(String::strip)
+                .filter(name -> !mayBeAValue(name) && !isTypedValue(name))
+                .toList();
+        return !words.isEmpty() && named.containsAll(words);
     }
 
     private void seeRows() throws IOException {
@@ -116,6 +139,50 @@ public final class CsvInference {
                         .allMatch(field -> mayBeAValue(field.name()) || isTypedValue(field.name()));
     }
 
+    /** With no table to go by: some name is spelt like the values below it, and none stands out from its own. */
+    private boolean namesBlendIn(List<Field> fields) {
+        boolean any = false;
+        for (int i = 0; i < fields.size(); i++) {
+            String name = fields.get(i).name();
+            boolean typed = !fields.get(i).type().equals(Type.STRING);
+            if (typed || guesses.get(i).holdsMostlyCodes()) {
+                if (!(isTypedValue(name) || (typed ? CsvInput.isMissing(name) || isDigits(name) : mayBeAValue(name)))) {
+                    return false;
+                }
+                any = true;
+            } else {
+                any |= rows > 0 && guesses.get(i).isEmpty() && CsvInput.isMissing(name);
+            }
+        }
+        return any && !namesCountUp();
+    }
+
+    /** As months, hours or numbered columns do. Any two codes are a step apart, so two must be neighbours. */
+    private boolean namesCountUp() {
+        long[] numbers = input.names().stream()
+                .filter(name -> isDigits(name) && name.length() <= MOST_DIGITS_IN_A_LABEL)
+                .mapToLong(Long::parseLong)
+                .toArray();
+        return numbers.length == 2
+                ? Math.abs(numbers[1] - numbers[0]) == 1
+                : numbers.length > 2 && 2 * evenSteps(numbers) >= numbers.length - 1;
+    }
+
+    /** Of the commonest size, if it repeats. A year of months may begin with any. */
+    private static long evenSteps(long[] numbers) {
+        return IntStream.range(1, numbers.length)
+                .boxed()
+                .collect(Collectors.groupingBy(i -> numbers[i] - numbers[i - 1], Collectors.counting()))
+                .values()
+                .stream()
+                .filter(count -> count > 1)
+                .reduce(0L, Math::max);
+    }
+
+    private static boolean isDigits(String name) {
+        return name.chars().allMatch(c -> c >= '0' && c <= '9');
+    }
+
     private boolean isTypedValue(String cell) {
         var guess = new TypeGuess();
         guess.see(Objects.requireNonNullElse(notation.toPlain(cell), cell));
@@ -124,8 +191,7 @@ public final class CsvInference {
 
     /** Such as 007, 31/01/2024 or NA. Months and regions are called so too, so it takes a second sign to refuse one. */
     private static boolean mayBeAValue(String cell) {
-        return CsvInput.isMissing(cell)
-                || (cell.chars().anyMatch(Character::isDigit) && cell.chars().noneMatch(Character::isLetter));
+        return CsvInput.isMissing(cell) || CsvColumnGuess.hasDigitsButNoLetter(cell);
     }
 
     private static TidewaterException noHeader(String butRather, long line) {

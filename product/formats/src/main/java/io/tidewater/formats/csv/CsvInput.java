@@ -39,6 +39,9 @@ final class CsvInput {
 
     private static final String QUOTING_HINT = "if quotes in this file are plain text, give --quoting none";
 
+    private static final String ESCAPE_HINT =
+            "Spark escapes with backslashes by default, so write the file with option(\"escape\", \"\\\"\")";
+
     /** The parser needs some quote. No value can start with the second half of a surrogate pair. */
     private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
 
@@ -49,6 +52,7 @@ final class CsvInput {
     private final int skippedLines;
     private final Dialect dialect;
     private final boolean quotingInDoubt;
+    private final boolean escapesInDoubt;
     private final EmptyRows emptyRows;
     private final @Nullable Consumer<UnendedLine> unendedLine;
     private final Consumer<String> notes;
@@ -82,6 +86,7 @@ final class CsvInput {
             throw wronglyEncoded();
         }
         quotingInDoubt = options.quoting() == null && dialect.mayBeUnquoted();
+        escapesInDoubt = options.quoting() == null && options.namedBySpark();
         emptyRows = options.emptyRows();
         unendedLine = options.unendedLine();
         lineEnds = new LineEnds(text);
@@ -149,6 +154,10 @@ final class CsvInput {
         if (quotingInDoubt && cells.spansLines() && linesLookLikeRows()) {
             throw new BadRowException("a quote on this line takes in later lines that look like rows of their own: give"
                     + " --quoting none if quotes in this file are plain text, or --quoting csv if they enclose values");
+        }
+        if (escapesInDoubt && cells.mayHaveEscapes()) {
+            throw new BadRowException("a backslash between quotes may be text or an escape: " + ESCAPE_HINT
+                    + ", or give --quoting csv if backslashes in this file are plain text");
         }
         if (cells.count() != positions.length || named.length != positions.length) {
             checkUnnamedCells();
@@ -259,6 +268,9 @@ final class CsvInput {
             }
             Throwable cause = e.getCause() == null ? e : e.getCause();
             var invalid = new BadRowException("not valid CSV: " + cause.getMessage());
+            if (escapesInDoubt) {
+                throw invalid.withHint(ESCAPE_HINT);
+            }
             throw quotingInDoubt ? invalid.withHint(QUOTING_HINT) : invalid;
         }
     }

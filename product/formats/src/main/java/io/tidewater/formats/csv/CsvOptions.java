@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipLines how many lines stand above the header
  * @param quoting null if nobody has said
  * @param namedSeparator the separator that the file's name stands for, if any
+ * @param namedBySpark whether the file's name is one that Spark gives, which by default escapes with backslashes
  * @param unendedLine null if the input is known to be whole. Otherwise it hears of a last line that has no line break,
  *     which is not read, since it may be half a row
  */
@@ -24,6 +25,7 @@ public record CsvOptions(
         Notation notation,
         @Nullable Quoting quoting,
         @Nullable Character namedSeparator,
+        boolean namedBySpark,
         EmptyRows emptyRows,
         @Nullable Consumer<UnendedLine> unendedLine) {
     public static final CsvOptions DEFAULTS = new CsvOptions(StandardCharsets.UTF_8, 0, new Notation(null, null));
@@ -50,12 +52,16 @@ public record CsvOptions(
     public record UnendedLine(long line, List<String> asInput) {}
 
     public CsvOptions(Charset encoding, int skipLines, Notation notation) {
-        this(encoding, skipLines, notation, null, null, new EmptyRows.Skipped(_ -> {}, () -> {}), null);
+        this(encoding, skipLines, notation, null, null, false, new EmptyRows.Skipped(_ -> {}, () -> {}), null);
     }
 
     /** The same, but the last line needs no line break. */
     public CsvOptions ofWholeInput() {
-        return new CsvOptions(encoding, skipLines, notation, quoting, namedSeparator, emptyRows, null);
+        return new CsvOptions(encoding, skipLines, notation, quoting, namedSeparator, namedBySpark, emptyRows, null);
+    }
+
+    public static boolean isNamedBySpark(String fileName) {
+        return fileName.matches("(?s)(.*/)?part-\\d{5,}-[^/]*\\p{XDigit}{12}[^/]*[-.]c\\d{3,}\\.csv(\\.gz)?");
     }
 
     /** The separator that a name such as {@code titles.tsv.gz} stands for. A {@code .csv} may have any. */

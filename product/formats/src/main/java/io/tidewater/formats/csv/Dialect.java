@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a file separates its values, judged from its first line.
+ * How a file separates its values, judged from its first lines.
  *
  * @param spaced whether a space follows every separator, and so is no part of the value
  * @param declared whether the first line is Excel's {@code sep=;} and not the header
@@ -16,6 +16,7 @@ record Dialect(char separator, boolean spaced, boolean declared) {
     private static final String SEPARATORS = ",;\t|";
     private static final int LOOK_AHEAD = 64 << 10;
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
+    private static final Pattern PADDING = Pattern.compile("[,;|] *+\t|\t *+(?:[,;|]|$)");
 
     /** Leaves the reader at the start of the text, past any byte-order mark. */
     static Dialect of(BufferedReader text, CsvOptions options) throws IOException {
@@ -39,7 +40,7 @@ record Dialect(char separator, boolean spaced, boolean declared) {
         String header = overAValue && lines.get(0).startsWith("\t")
                 ? lines.get(0)
                 : unquoted.strip().lines().findFirst().orElse("");
-        return of(header, options.namedSeparator());
+        return of(header, lines.size() == 2 ? lines.get(1) : "", options.namedSeparator());
     }
 
     /** Whether the text holds a separator other than the comma. */
@@ -56,16 +57,23 @@ record Dialect(char separator, boolean spaced, boolean declared) {
         return count(text, "" + separator);
     }
 
-    private static Dialect of(String header, @Nullable Character named) {
+    private static Dialect of(String header, String row, @Nullable Character named) {
         if (header.length() == 5 && header.startsWith("sep=") && SEPARATORS.indexOf(header.charAt(4)) >= 0) {
             return new Dialect(header.charAt(4), false, true);
         }
-        char separator = mostUsedIn(header);
+        char separator = hasTabsLike(header, row) ? '\t' : mostUsedIn(header);
         if (named != null && (header.indexOf(named) >= 0 || header.indexOf(separator) < 0)) {
             separator = named;
         }
         int separators = count(header, "" + separator);
         return new Dialect(separator, separators > 0 && count(header, separator + " ") == separators, false);
+    }
+
+    /** Names may hold any number of commas. A tab beside another separator, or at the end, may only be padding. */
+    private static boolean hasTabsLike(String header, String row) {
+        return header.indexOf('\t') >= 0
+                && count(header, "\t") == count(row, "\t")
+                && !PADDING.matcher(header).find();
     }
 
     /** A tab wins a tie, since names hold commas far more often than tabs. */

@@ -80,6 +80,7 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
                                 .orElse(null)),
                 given.choice("quoting", List.of(CsvOptions.Quoting.values())).orElse(null),
                 type.equals(TSV) ? Character.valueOf('\t') : null,
+                false,
                 given.choice("keep_empty_rows", List.of(true, false)).orElse(false)
                         ? new CsvOptions.EmptyRows.Kept()
                         : new CsvOptions.EmptyRows.Skipped(
