@@ -82,13 +82,18 @@ def test_but_labels_of_bands_are_left_out(tw: Client, dtype: Any) -> None:
         assert stored(tw, {"v": "int64"}, dtype, pandas.Index(labels, name="v"))["clicks"] == [1, 2]
 
 
-@pytest.mark.parametrize("key", ["2024-01-01T10:00:00Z", "31/01/2024", 1_704_103_200])
+@pytest.mark.parametrize(
+    "key", ["2024-01-01T10:00:00Z", "31/01/2024", "31 janv. 2024", "Jan 31 10:00", 1_704_103_200, 1.7e18, 45322.25]
+)
 def test_a_whole_time_that_does_not_fit_is_refused(tw: Client, dtype: Any, key: Any) -> None:
     with pytest.raises(TidewaterError, match='column "at"'):
         stored(tw, {"at": "timestamp[us]"}, dtype, pandas.Index([key, key], name="at"))
 
 
-@pytest.mark.parametrize("key", ["Monday", "2024-01", "2024-W05", 202401])
+PARTS = ["Monday", "2024-01", "2024-W05", "2024 week 05", "2024-01-01/2024-01-07", "(0.0, 11.5]", "9 to 12"]
+
+
+@pytest.mark.parametrize("key", [*PARTS, "13:20:00", "01:20 PM", "Mon 13:20", 202401, 13 + 20 / 60])
 def test_but_a_part_of_one_is_left_out(tw: Client, dtype: Any, key: Any) -> None:
     assert stored(tw, {"at": "timestamp[us]"}, dtype, pandas.Index([key, key], name="at"))["at"] == [None, None]
 
@@ -105,3 +110,13 @@ def test_so_is_a_label_that_the_rows_hold_under_another_name(tw: Client, dtype: 
         stream.append(pandas.Series([{"label": label}] * 2, index, dtype))
 
     assert tw.scan(table).to_arrow().to_pylist() == [{"source": None, "label": label}] * 2
+
+
+def test_so_is_a_fraction_that_they_hold(tw: Client, dtype: Any) -> None:
+    table = tw.create_table(f"series.t{uuid4().hex}", {"n": "int64", "share": "float64"}).name
+    dtype = dtype if dtype is object else pandas.ArrowDtype(pa.struct({"share": pa.float64()}))
+
+    with tw.stream(table, "job") as stream:
+        stream.append(pandas.Series([{"share": 0.5}], pandas.Index([0.5], name="n"), dtype))
+
+    assert tw.scan(table).to_arrow().to_pylist() == [{"n": None, "share": 0.5}]

@@ -9,6 +9,6 @@
 That brought N566 back for a true key of which no value fits, such as times with nanoseconds (N679, from the same test). So only categories, truth values, and what is no time but is meant for a column of times may now be left out that way.
 `test_a_true_key_that_does_not_fit_is_refused` failed first.
 
-**Test.** Three more in `test_series_index.py`. The finder's script showed the refusals first.
+**Test.** Three more in `test_series_index.py`. The finder's script showed the refusals first. All three fail on the client from before the fix.
 
 **Limit.** A derived key that does fit its source column, such as `v // 10`, fills it, as it would in a frame.

@@ -14,7 +14,7 @@ from decimal import Decimal
 from functools import cache, cached_property
 from itertools import chain
 from math import inf, isnan
-from numbers import Integral
+from numbers import Real
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -105,7 +105,7 @@ class _Level(NamedTuple):
         """Whether each row holds its value under another name, so that nothing is lost without this level."""
         return all(
             any(
-                isinstance(own, str | Integral) and own == value and not self.is_among([name])
+                isinstance(own, str | Real) and own == value and not self.is_among([name])
                 for name, own in named_values(row) or ()
             )
             for part in (slice(1), slice(1, None))
@@ -610,10 +610,17 @@ def _may_be_derived(values: Any, column: pa.DataType) -> bool:
 
 
 def _is_whole_time(value: Any) -> bool:
-    """Text or a number has at least a day's three parts or eight digits, unlike `2024-01`."""
-    if isinstance(value, str | int | float | Integral):
-        return len(re.findall(r"\w+", str(value))) >= 3 or re.search(r"\d{8}", str(value)) is not None
-    return hasattr(value, "hour")
+    """Whether it may name a day, unlike `2024-01`, `13:20:00` or a span. Spreadsheets count days, with a fraction."""
+    if isinstance(value, Real):
+        number = abs(float(value))
+        return number >= 1e7 or (number >= 1e4 and not number.is_integer())
+    if not isinstance(value, str):
+        return hasattr(value, "hour")
+    if re.fullmatch(r"\d{4}-\d\d-\d\d/\d{4}-\d\d-\d\d|[(\[].*,.*[)\]]", value):
+        return False
+    day, clocks = re.subn(r"\d\d?:\d\d(:\d\d([.,]\d+)?)?", " ", value)
+    may_name_a_month = any(len(word) > 2 and word.lower() != "week" for word in re.findall(r"[^\W\d]+", day))
+    return len(re.findall(r"\d+", day)) + may_name_a_month + bool(clocks) >= 3 or re.search(r"\d{8}", day) is not None
 
 
 def _with_levels(rows: list[Any], levels: list[_Level]) -> list[Any]:
