@@ -6,6 +6,7 @@
 
 **Fix.** That one refusal is allowed, in a run whose upgrade stops every node, for a ticket without an origin. In return every other seal must give an origin.
 My first version also excused a rolling upgrade from 0.3, which a second model's reading caught.
+A third found that the table routes recorded no origin, so a route that dropped one would have been excused. They record it now, and the judge's tests cover the excuse.
 
 **Test.** The failed run's record now passes. The judge's own tests gain "a seal gives no origin", and "a saved ticket is forgotten" is still caught.
 

@@ -331,6 +331,18 @@ def test_only_a_fault_excuses_an_upload_that_lands_after_its_sweep(began: int, e
     assert (failed(story) == []) == passes
 
 
+@pytest.mark.parametrize(
+    ("fault", "origin", "passes"), [("upgrade", None, True), ("upgrade", "1-0", False), ("roll", None, False)]
+)
+def test_only_a_ticket_from_before_origins_may_be_refused(fault: str, origin: str | None, passes: bool) -> None:
+    story = Story()
+    resumed = story["resumed"]
+    resumed.request["origin"] = origin
+    resumed.reply = error("bad_ticket") | {"message": "the ticket lacks the origin"}
+    story["fault"] = Event("fault", resumed.sent, resumed.done, {"fault": fault})
+    assert ("NoCheckpointState" not in failed(story)) == passes
+
+
 @pytest.mark.parametrize(("objects", "passes"), [(3, True), (50, False)])
 def test_a_busy_machine_excuses_only_a_few_late_uploads(objects: int, passes: bool) -> None:
     story = Story()

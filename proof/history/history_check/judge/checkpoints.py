@@ -187,8 +187,8 @@ def predates_origins(facts: Facts, event: Event) -> bool:
     """A node of 0.2 that has just started seals without an origin, and such a ticket is refused by design."""
     if event.outcome != "bad_ticket" or "lacks the origin" not in event.reply.get("message", ""):
         return False
-    if event.kind == "checkpoint":
-        return event.sent < _origins_since(facts)
+    if event.kind == "checkpoint" and event.sent >= _origins_since(facts):
+        return False
     return _origins_since(facts) > 0 and event.request.get("origin") is None
 
 

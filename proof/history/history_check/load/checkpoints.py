@@ -55,7 +55,7 @@ def finish(client: Client, ticket: Ticket, resumed: bool = False) -> Json | None
 
 
 def record_checkpoint(client: Client, ticket: Ticket, reply: Json, resumed: bool) -> None:
-    request = ticket.table.request("checkpoint", generations=ticket.generations, resumed=resumed)
+    request = ticket.table.request("checkpoint", generations=ticket.generations, origin=ticket.origin, resumed=resumed)
     client.recorder.add("checkpoint", ticket.began, request, reply)
 
 
@@ -71,9 +71,11 @@ def in_two_requests(client: Client, table: Table) -> Json:
     sealed = client.fetch("route_seal", table.request("seal"), f"{path}/seal", {}, _ticket)
     if outcome(sealed) != "sealed":
         return sealed
-    reply = client.fetch("route_finish", table.request("finish"), f"{path}/checkpoint", sealed["ticket"], _receipt)
+    ticket = Ticket(table, began, sealed["ticket"]["generations"], sealed["ticket"].get("origin"))
+    request = table.request("finish", origin=ticket.origin)
+    reply = client.fetch("route_finish", request, f"{path}/checkpoint", sealed["ticket"], _receipt)
     if outcome(reply) not in UNKNOWN_OUTCOMES:
-        record_checkpoint(client, Ticket(table, began, sealed["ticket"]["generations"]), reply, resumed=True)
+        record_checkpoint(client, ticket, reply, resumed=True)
     return reply
 
 
