@@ -205,6 +205,38 @@ def test_a_loss_that_was_accepted_in_one_shard_excuses_none_in_another(
     assert notes(frail) == ["kept", *later, "new"]
 
 
+def test_a_loss_that_was_accepted_in_a_child_excuses_none_that_its_sibling_inherited(frail: FrailCluster) -> None:
+    def accept_a_loss_in(shard: str) -> list[str]:
+        reached = max(map(position_in, frail.keys(f"^shards/{shard}/(log|snapshots)/")))
+        frail.on_object("PUT", f"shards/{shard[:3]}/marks/{shard}/{reached + 999:012}", b"")
+        report = frail.json("accept-loss", "--yes")
+        assert [loss["shard"] for loss in report["accepted"]] == [shard]
+        return report["tables"]
+
+    lose_a_row_without_trace(frail)
+    disk = frail.directory / "0"
+    witness = disk.rename(frail.directory / "aside")
+    parent = frail.json("manifest", TABLE, "--store", "s3://lake/frail")["tablets"][0]["shard"]
+    assert accept_a_loss_in("001" if parent == "000" else "000") == []
+    frail.start_nodes(*NO_PACKS)
+    frail.run("shard", "split", parent, "--yes")
+    (own,) = shards_of(frail)
+    stop_nodes(frail)
+    assert accept_a_loss_in(parent + ("b" if own.endswith("a") else "a")) == []
+    shutil.rmtree(disk)
+    witness.rename(disk)
+
+    frail.launch_nodes()
+
+    assert frail.nodes[0].wait(PATIENCE_S) != 0
+    assert "has gone on without it" in frail.log()
+    frail.await_end_of_nodes()
+    assert frail.json("accept-loss", "--yes")["tables"] == [TABLE]
+    frail.start_nodes()
+    Writer(frail).append("new")
+    assert notes(frail) == ["kept", "new"]
+
+
 def test_an_old_damaged_swapped_or_foreign_disk_raises_no_alarm(frail: FrailCluster) -> None:
     frail.start_nodes("--pack-interval", "100ms")
     create(frail, "--tablets", "4")

@@ -153,6 +153,16 @@ public final class Keys {
         return noted.startsWith(shard.name()) || shard.name().startsWith(noted);
     }
 
+    /** The same note under this shard's name, if it is an ancestor's. */
+    public static Optional<String> inheritedNote(String key, ShardId shard) {
+        String[] parts = key.substring(foundWholeIn(shard).length()).split("/", 2);
+        return !key.endsWith("/")
+                        && shard.name().startsWith(parts[0])
+                        && !shard.name().equals(parts[0])
+                ? Optional.of(foundWholeIn(shard) + shard.name() + "/" + parts[1])
+                : Optional.empty();
+    }
+
     /** One shard's marks, in either kind of folder. */
     public static String marksOf(String folder, String shard) {
         return folder + shard + "/";

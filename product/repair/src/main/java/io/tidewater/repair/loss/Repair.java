@@ -256,13 +256,25 @@ public final class Repair {
     /** A node's disk may yet show that one of them had gone further. It is heeded until a run has named that shard's tables. */
     private void noteWholeLogs(List<DamagedLog> shards) {
         await(Futures.all(shards.stream()
-                .map(left -> left.isShort()
-                        ? forgetThatItWasWhole(left.shard())
-                        : store.upload(
-                                Keys.foundWhole(left.shard(), left.manifest().incarnation())
-                                        + left.manifest().position(),
-                                new byte[0]))
+                .filter(left -> !left.isShort())
+                .map(this::noteThatItIsWhole)
                 .toList()));
+        await(Futures.all(shards.stream()
+                .filter(DamagedLog::isShort)
+                .map(left -> forgetThatItWasWhole(left.shard()))
+                .toList()));
+    }
+
+    /** It takes over its ancestors' notes, since those go with a loss in any of their descendants. */
+    private CompletableFuture<List<Void>> noteThatItIsWhole(DamagedLog left) {
+        ShardId shard = left.shard();
+        String own = Keys.foundWhole(shard, left.manifest().incarnation())
+                + left.manifest().position();
+        return store.list(Keys.foundWholeIn(shard))
+                .thenCompose(keys -> Futures.all(Stream.concat(
+                                Stream.of(own), keys.stream().flatMap(key -> Keys.inheritedNote(key, shard).stream()))
+                        .map(key -> store.upload(key, new byte[0]))
+                        .toList()));
     }
 
     private CompletableFuture<Void> forgetThatItWasWhole(ShardId shard) {
