@@ -119,3 +119,23 @@ def test_both_releases_replay_a_writer_alike_after_one_of_two_like_names_is_drop
     hand_over(LAUNCHER if owner == "old" else old)
 
     assert notes(frail) == ["committed", "early", "late", "streamed"]
+
+
+def test_a_copy_of_the_identity_stands_in_for_an_upgraded_cluster_at_its_level(frail: FrailCluster) -> None:
+    del frail.urls[1]
+    frail.launcher = old = str(release(FORMAT_3) / "tidewater")
+    frail.start_nodes(QUICKER)
+    frail.stop_node(0)
+    frail.launcher = LAUNCHER
+    frail.start_node(0, QUICKER)
+    wait_until(lambda: "the cluster is now at level 4" in frail.log(), "the next level")
+    frail.kill_nodes()
+
+    frail.on_object("PUT", "cluster", frail.on_object("GET", "identity"))
+
+    refused = subprocess.run(
+        [old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False, timeout=PATIENCE_S
+    )
+    assert refused.returncode == 1 and b"the cluster is at level 4" in refused.stderr
+    frail.run("verify")
+    frail.start_nodes()

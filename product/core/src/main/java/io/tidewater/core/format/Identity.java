@@ -1,12 +1,15 @@
 package io.tidewater.core.format;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.store.BlockingBucket;
+import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The object by which each bucket shows whose it is. It never changes. It also has the fields of a {@link ClusterFile}, so a
- * copy of it can stand in for one that is lost.
+ * The object by which each bucket shows whose it is. It also has the fields of a {@link ClusterFile}, so a copy of the first
+ * bucket's can stand in for one that is lost. Only the level of that one ever changes.
  *
  * @param id random, and the same in a copy of the cluster
  * @param buckets the URLs that the cluster began with, by which its tables name their files
@@ -29,6 +32,19 @@ public record Identity(String id, List<String> buckets, int roots, int level, bo
         // A node that is about to refuse an upgrade must leave nothing that the running release cannot read.
         bucket.putIfAbsent(KEY, Envelope.CLUSTER.write(this, Math.max(level, FIRST_LEVEL)));
         return in(bucket).orElseThrow(() -> bucket.unfit("does not show an object that it has just stored"));
+    }
+
+    /** Stores the first bucket's again with this level, in a format that the running nodes of the last release can read. */
+    public static CompletableFuture<Void> raise(ObjectStore store, int to) {
+        return store.find(KEY)
+                .thenCompose(found -> found.map(bytes -> Envelope.CLUSTER.read(KEY, bytes, Identity.class))
+                        .filter(identity -> identity.level < to)
+                        .map(identity -> of(
+                                identity.id,
+                                identity.buckets,
+                                identity.cluster().at(to)))
+                        .map(raised -> store.upload(KEY, Envelope.CLUSTER.write(raised)))
+                        .orElseGet(Futures::done));
     }
 
     public ClusterFile cluster() {
