@@ -18,3 +18,7 @@ After a loss, a node compares a pinned version's schemas with the table's.
 **Left.** The Java client and the command line of 0.3 do not make this check.
 Keeping field ids from being used again would not help them, since a batch has only the schema's number and its columns in order.
 A node cannot tell such a batch from a sound one, so it would have to refuse every old client's parts for that table. Taking the lost schemas back from the table's Iceberg files would help only where those survive, and was not tried.
+
+**Why no fix is possible for 0.3's clients.** Take a store that has lost the addition of `email` whole, with its Iceberg files. It is then the same as one that never had it.
+A batch of addresses for the lost schema is also the same as a batch of those strings for `country`, which a client of 0.3 may send at any later time. So a node must take both or refuse both, and those clients must keep working.
+Where the files survive, taking their schemas back has its own danger: they include versions that were never committed, and a column's drop that the operator has since been told is undone.

@@ -21,5 +21,8 @@ A whole restore names each half-restored table. It asks for no `--yes` for one, 
 Stopping the streams of every tablet that loses its creation was rejected, since most tables were never restored.
 `test_no_user_makes_or_removes_the_sign_of_a_restore` failed before. A node of 0.3 still allows the deletion, so that expected failure stays, at level 3.
 
-**Left.** At level 3, nothing shows a home's loss of the transaction's opening, if the other tablets have only keys of posts and have taken rows since. What remains then is just what an ordinary table leaves.
-`TornRestoreTest` has that as an expected failure.
+**A table of posts.** At level 3, nothing showed a home's loss of the transaction's opening, if the other tablets had only keys of posts and had taken rows since. A repeated post was then called stored, though its rows were gone.
+Now a restore that cannot mark its table gives each such tablet one more key, whose hash is zero and which expires with the others. Nodes of 0.3 keep it like any key. `test_restored_keys_are_doubted_if_a_home_that_had_no_mark_loses_their_rows` failed before.
+
+**Left, and no fix is possible.** The command of 0.3 leaves no such key, and a node of 0.3 lets the transaction be deleted. What remains of either after the loss is just what an ordinary table leaves,
+so a repair could only stop the writers of every young table. `TornRestoreTest` has both as expected failures.

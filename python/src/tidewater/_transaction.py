@@ -1,6 +1,7 @@
 """A job's side of a transaction."""
 
 import os
+import re
 import secrets
 import threading
 from collections.abc import Iterable
@@ -19,6 +20,8 @@ from ._session import Session
 from ._stream import check_cursor
 from ._tables import Table
 
+_OF_A_RESTORE = re.compile("restore-[0-9a-fA-F-]{36}")
+
 
 @dataclass(frozen=True)
 class TransactionState:
@@ -36,6 +39,12 @@ class Transactions:
 
     async def open(self, table: str, name: str) -> Message:
         """Each try names the holder that it fences, so one that arrives late cannot fence a newer holder."""
+        # It would make the table look half restored, and a node cannot tell it from a restore by 0.3.
+        if _OF_A_RESTORE.fullmatch(name) and all(each.name != name for each in await self.states(table)):
+            raise TidewaterError(
+                ErrorCode.BAD_REQUEST,
+                '"restore-" and a UUID is the name of a table\'s restore. Give the transaction another name',
+            )
         replaces = 0
         while True:
             call = {"op": "open_transaction", "table": table, "name": name, "replaces": replaces}

@@ -1,5 +1,6 @@
 package io.tidewater.api.transaction;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,4 +15,11 @@ public record TransactionState(
         long token,
         long commits,
         long rows,
-        @Nullable String cursor) {}
+        @Nullable String cursor) {
+    private static final Pattern OF_A_RESTORE = Pattern.compile("restore-[0-9a-fA-F-]{36}");
+
+    /** Such names are kept for the transaction that commits a restored table's rows. */
+    public static boolean isNamedAsARestore(String name) {
+        return OF_A_RESTORE.matcher(name).matches();
+    }
+}

@@ -27,6 +27,7 @@ import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.TabletImage;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +111,7 @@ final class TableRestore {
         own = creation.table().definition();
         TableDefinition table = repeatChanges(creation.table().definition(), model);
         TransactionWriter writer =
-                session.await(session.transactions().open(target, RestoringTransaction.nameFor(model)));
+                session.await(session.transactions().openForARestore(target, RestoringTransaction.nameFor(model)));
         if (!writer.table().id().equals(table.id())) {
             throw taken("has just been restored or created by someone else");
         }
@@ -248,8 +250,10 @@ final class TableRestore {
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), some, List.of(), List.of(), null, null))));
-        tablet.keys().stream()
-                .map(SavedKey::state)
+        boolean needsASign = table.rules().restoring() == null && tablet.index() > 0;
+        Stream.concat(
+                        TornRestore.signOf(tablet.keys()).filter(_ -> needsASign).stream(),
+                        tablet.keys().stream().map(SavedKey::state))
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some, null))));

@@ -79,11 +79,7 @@ public record TabletImage(
 
     TornRestore.Remnant asRemnant(@Nullable TableDefinition own, boolean logIsShort) {
         return new TornRestore.Remnant(
-                own,
-                logIsShort || !flaws.isEmpty(),
-                streams,
-                !keys.isEmpty(),
-                sealedThrough > 0 || !generations.isEmpty());
+                own, logIsShort || !flaws.isEmpty(), streams, keys, sealedThrough > 0 || !generations.isEmpty());
     }
 
     private static long rowsLeftOutOf(Generation generation) {

@@ -25,6 +25,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -151,12 +152,13 @@ class TornRestoreTest {
 
     @Test
     @ExpectedToFail(
-            value = "N312: at level 3, keys beside rows look like the tablet's own",
+            value = "N312: the keys that 0.3 restores look like the tablet's own beside rows",
             withExceptions = MultipleFailuresError.class)
     void aHomeThatLosesAllOfARestoreIsNoticedThoughTheTableHasOnlyPosts() {
-        var home = new TornRestore.Remnant(TABLE, true, List.of(), false, false);
-        var withKeys = new TornRestore.Remnant(TABLE, false, List.of(), true, false);
-        var postedToSince = new TornRestore.Remnant(TABLE, false, List.of(), true, true);
+        List<SavedKey> keys = List.of(new SavedKey(1, 2, 3, 0, 4));
+        var home = new TornRestore.Remnant(TABLE, true, List.of(), List.of(), false);
+        var withKeys = new TornRestore.Remnant(TABLE, false, List.of(), keys, false);
+        var postedToSince = new TornRestore.Remnant(TABLE, false, List.of(), keys, true);
         var idle = new TornRestore(TABLE, false, List.of(), List.of(home, withKeys, withKeys));
         var inUse = new TornRestore(TABLE, false, List.of(), List.of(home, postedToSince, postedToSince));
 

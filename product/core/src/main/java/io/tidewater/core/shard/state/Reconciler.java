@@ -323,13 +323,13 @@ public final class Reconciler {
         Manifest holder = holderOf(table, index);
         Tablet tablet = tabletOf(holder, table, index);
         return tablet == null
-                ? new TornRestore.Remnant(null, true, List.of(), false, false)
+                ? new TornRestore.Remnant(null, true, List.of(), List.of(), false)
                 : new TornRestore.Remnant(
                         tablet.definition(),
                         woundBack.contains(holder.shard())
                                 || tablet.definition().schemaId() != table.schemaId(),
                         tablet.streams().entries(),
-                        tablet.keys().size() > 0,
+                        tablet.keys().entries(),
                         tablet.generations().sealedThrough() > 0
                                 || !tablet.generations().unmerged().isEmpty());
     }

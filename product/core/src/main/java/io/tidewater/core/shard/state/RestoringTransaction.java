@@ -20,7 +20,6 @@ import java.util.regex.Pattern;
 public final class RestoringTransaction {
     private static final String PREFIX = "restore-";
     private static final String BACKUP = "the backup of ";
-    private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-fA-F-]{36}");
     private static final String MARKED = ", into a table that was shut";
     private static final String AFTER_SOURCE = "; rows that writers had counted: ";
     private static final Pattern COUNT = Pattern.compile(AFTER_SOURCE + "(-?\\d{1,18})$");
@@ -32,7 +31,7 @@ public final class RestoringTransaction {
     }
 
     static boolean isNamed(String name) {
-        return NAME.matcher(name).matches();
+        return TransactionState.isNamedAsARestore(name);
     }
 
     /**

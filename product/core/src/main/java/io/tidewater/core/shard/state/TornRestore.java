@@ -1,9 +1,12 @@
 package io.tidewater.core.shard.state;
 
+import io.tidewater.api.table.KeyState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +29,27 @@ public record TornRestore(
             @Nullable TableDefinition definition,
             boolean harmed,
             List<StreamEntry> streams,
-            boolean hasKeys,
+            List<SavedKey> keys,
             boolean hasRows) {
         private boolean countsRowsFromElsewhere() {
-            return (hasKeys && !hasRows)
+            return keys.stream().anyMatch(key -> !hasRows || (key.high() == 0 && key.low() == 0))
                     || streams.stream().anyMatch(stream -> stream.nextOffset() > 0 && stream.firstRow() == null);
         }
 
         private boolean hasHadAWriter() {
             return hasRows || streams.stream().anyMatch(Streams::hasBeenOpened);
         }
+    }
+
+    /**
+     * What a restore that cannot mark its table gives a tablet with these keys, which would pass for the tablet's own once it
+     * has rows. It is the key of no post, and lasts as long as they do.
+     */
+    public static Optional<KeyState> signOf(List<SavedKey> adopted) {
+        return adopted.stream()
+                .map(SavedKey::untilMillis)
+                .max(Long::compare)
+                .map(untilMillis -> new KeyState(0, 0, untilMillis, null, null, null));
     }
 
     /** Whether the offsets, cursors and keys of any tablet may count rows that the table lacks. */
