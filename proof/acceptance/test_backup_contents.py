@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from pyiceberg.catalog.rest import RestCatalog
 
 from frail import FrailCluster, StoreRequest, behave
 from harness import CLEAN_ENV, PATIENCE_S, wait_until
@@ -93,6 +94,63 @@ def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailClus
     for report in (backed_up, with_notes, restored):
         assert (report["tables"], report["rows"]) == (2, 2)
         assert not report.get("cursors_ahead")
+    frail.kill_nodes()
+    serve(frail, NEW)
+    assert notes(frail) == ["early", "late"]
+
+
+@pytest.mark.parametrize("formerly", ["absent", "another table"])
+def test_a_backup_holds_a_jobs_input_that_was_made_while_it_ran(frail: FrailCluster, formerly: str) -> None:
+    frail.start_nodes(*NO_PACKS)
+    (first_shard,) = create(frail)
+    if formerly == "absent":
+        frail.run("table", "drop", TABLE, "--yes")
+    names = (f"kept.other{number}" for number in range(99))
+    neighbour = next(name for name in names if create(frail, table=name) == [first_shard])
+    Writer(frail, table=neighbour).append("any")
+    create(frail, "--tablets", "2", table="job.output")
+
+    def copies_the_neighbour(request: StoreRequest) -> bool:
+        return request.method == "PUT" and "/logged/" in request.path
+
+    with paused_at(frail, copies_the_neighbour, "backup", "--to", VAULT) as backup:
+        if formerly != "absent":
+            frail.run("table", "drop", TABLE, "--yes")
+        create(frail)
+        Writer(frail).append("input")
+        with connect(frail) as client, client.transaction("job.output", "job") as out:
+            out.commit(client.checkpoint(TABLE).position)
+    errors = backup.communicate(timeout=PATIENCE_S)[1]
+    assert backup.returncode == 0, errors
+
+    restored = frail.json("restore", "--from", VAULT, "--store", NEW)
+
+    assert not restored.get("cursors_ahead")
+    assert restored["rows"] == 2
+
+
+def test_a_restore_from_a_running_cluster_reads_a_jobs_input_again(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    create(frail)
+    create(frail, "--tablets", "2", table="job.output")
+    writer = Writer(frail)
+    writer.append("early")
+
+    def copies_the_input(request: StoreRequest) -> bool:
+        return (
+            request.method == "PUT"
+            and request.path.startswith(NEW.removeprefix("s3:/"))
+            and "rows.pack" in request.path
+        )
+
+    with paused_at(frail, copies_the_input, "restore", "--from", "s3://lake/frail", "--store", NEW, "--json") as slow:
+        writer.append("late")
+        with connect(frail) as client, client.transaction("job.output", "job") as out:
+            out.commit(client.checkpoint(TABLE).position)
+
+    report = json.loads(slow.communicate(timeout=PATIENCE_S)[0])
+    assert (report["tables"], report["rows"]) == (2, 2)
+    assert not report.get("cursors_ahead")
     frail.kill_nodes()
     serve(frail, NEW)
     assert notes(frail) == ["early", "late"]
@@ -257,3 +315,79 @@ def test_a_backup_whose_last_run_is_lost_does_not_start_its_numbers_again(frail:
     frail.run("backup", "--to", VAULT)
     frail.run("restore", "--from", VAULT, "--table", TABLE)
     assert notes(frail) == ["row"]
+
+
+def test_a_restore_of_a_dropped_table_starts_over_when_a_backup_ends(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Two dropped tables with the same rows come to share one copy. Either's may go, so both are being restored."""
+    del frail.urls[1]
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    frail.start_nodes(*NO_PACKS, "--shards=1", "--shards-per-node=0")
+    create(frail, table="kept.other")
+    Writer(frail, table="kept.other").append("other")
+    restore = ("restore", "--from", VAULT, "--table", TABLE, "--dropped", "1", "--as")
+
+    def load_and_drop() -> None:
+        create(frail)
+        Writer(frail).append("same")
+        frail.run("backup", "--to", VAULT)
+        frail.run("table", "drop", TABLE, "--yes")
+        frail.run("backup", "--to", VAULT)
+
+    load_and_drop()
+    with paused_at(frail, reads_a_copy, *restore, "kept.first") as first:
+        load_and_drop()
+        with paused_at(frail, reads_a_copy, *restore, "kept.second") as second:
+            frail.run("backup", "--to", VAULT)
+
+    errors = b"".join(slow.communicate(timeout=PATIENCE_S)[1] for slow in (first, second))
+    for name, slow in (("kept.first", first), ("kept.second", second)):
+        if slow.returncode != 0:
+            frail.run(*restore, name)
+        assert notes(frail, name) == ["same"]
+    assert b"does not hold all" not in errors
+
+
+@pytest.mark.parametrize("harm", ["DELETE", "PUT"])
+def test_a_backup_outlives_the_object_that_reserves_its_prefix(frail: FrailCluster, harm: str) -> None:
+    back_up_a_drop(frail)
+    reservation = on_key(frail, "GET", "vault/stripe")
+
+    on_key(frail, harm, "vault/stripe", b"garbled" if harm == "PUT" else b"")
+
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["row"]
+    frail.run("backup", "--to", VAULT)
+    assert on_key(frail, "GET", "vault/stripe") == reservation
+    on_key(frail, "DELETE", "vault/stripe")
+    on_key(frail, "PUT", "vault/cluster", on_key(frail, "GET", "frail/cluster"))
+    assert "is not a backup" in refusal(frail, "backup", "--to", VAULT)
+
+
+def test_a_restored_table_names_no_partition_that_had_been_erased(frail: FrailCluster) -> None:
+    def bounds() -> list[tuple[bytes, bytes]]:
+        table = RestCatalog("tidewater", uri=f"{frail.urls[0]}/iceberg", **frail._store()).load_table(TABLE)
+        assert table.scan(row_filter="note = 'kept'").to_arrow().num_rows == 1
+        snapshot = table.current_snapshot()
+        assert snapshot
+        return [
+            (field.lower_bound, field.upper_bound)
+            for manifest in snapshot.manifests(table.io)
+            for field in manifest.partitions or []
+        ]
+
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+    create(frail, "--partition-by", "note")
+    writer = Writer(frail)
+    for note in ("kept", "ZQ-erased"):
+        writer.append(note)
+    with connect(frail) as client, client.transaction(TABLE, "erase") as out:
+        out.commit("done", replace="note = 'ZQ-erased'")
+    frail.kill_nodes()
+
+    frail.run("restore", "--from", "s3://lake/frail", "--store", NEW)
+
+    serve(frail, NEW)
+    assert set(bounds()) == {(b"kept", b"kept")}

@@ -1,36 +1,39 @@
 """Open faults in which a restore or a loss leaves two logs at odds with each other."""
 
 import re
+import threading
+from uuid import uuid4
 
 from frail import FrailCluster, StoreRequest
-from harness import PATIENCE_S, wait_until
+from harness import wait_until
 from known import known, the_fault
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks
 from test_accept_loss import AWAY
 from test_backup import NEW, VAULT, connect
-from test_stopped_table_restores import paused_at
 
 
-@known("X43: a backup reads again only the inputs that it has")
-def test_a_backup_holds_a_jobs_input_that_was_made_while_it_ran(frail: FrailCluster) -> None:
+@known("X43: each table of a circle is read at another time")
+def test_a_backup_holds_the_inputs_of_busy_jobs_that_feed_each_other(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
-    (first_shard,) = create(frail)
-    frail.run("table", "drop", TABLE, "--yes")
-    names = (f"kept.other{number}" for number in range(99))
-    neighbour = next(name for name in names if create(frail, table=name) == [first_shard])
-    Writer(frail, table=neighbour).append("any")
+    create(frail)
     create(frail, "--tablets", "2", table="job.output")
 
-    def copies_the_neighbour(request: StoreRequest) -> bool:
-        return request.method == "PUT" and "/logged/" in request.path
+    def run_both_jobs() -> None:
+        for source, output in ((TABLE, "job.output"), ("job.output", TABLE)):
+            with client.transaction(output, "job") as out:
+                out.append([{"note": str(uuid4())}])
+                out.commit(client.checkpoint(source).position)
 
-    with paused_at(frail, copies_the_neighbour, "backup", "--to", VAULT) as backup:
-        create(frail)
-        Writer(frail).append("input")
-        with connect(frail) as client, client.transaction("job.output", "job") as out:
-            out.commit(client.checkpoint(TABLE).position)
-    errors = backup.communicate(timeout=PATIENCE_S)[1]
-    assert backup.returncode == 0, errors
+    def run_them_after_each_reading(request: StoreRequest) -> None:
+        if request.method == "PUT" and "/vault/index/" in request.path:
+            with one_at_a_time:
+                run_both_jobs()
+
+    one_at_a_time = threading.Lock()
+    with connect(frail) as client:
+        run_both_jobs()
+        frail.proxy.mischief = run_them_after_each_reading
+        frail.run("backup", "--to", VAULT)
 
     restored = frail.json("restore", "--from", VAULT, "--store", NEW)
 

@@ -7,14 +7,12 @@ import uuid
 import pytest
 
 from frail import FrailCluster
-from harness import PATIENCE_S
+from harness import CLEAN_ENV, PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks, notes, post
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks
 from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
-from test_backup_contents import reads_a_copy
-from test_stopped_table_restores import paused_at
 
 
 @known("K107: on empty disks, nothing shows a loss since the last heartbeat")
@@ -79,48 +77,15 @@ def test_a_backup_needs_no_more_memory_for_a_table_that_is_spread_over_many_shar
     assert backup.returncode == 0, errors
 
 
-@known("N583: in an empty table, a job's transaction can pass for a restore by 0.3")
+@known("N583: in an empty table, a job with a client of 0.3 makes the same call as that release's restore")
 def test_a_job_that_is_named_like_a_restore_does_not_spoil_the_backup_of_a_new_table(frail: FrailCluster) -> None:
     frail.start_nodes()
     create(frail)
-    post(frail, f"{TABLE}/transactions/restore-{uuid.uuid4()}/open")
+    old = [str(release(FORMAT_3) / "tidewater"), "transaction", "open", TABLE, f"restore-{uuid.uuid4()}"]
+    subprocess.run(old, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
     Writer(frail).append("row")
 
     report = frail.json("restore", "--from", "s3://lake/frail", "--store", NEW)
 
     with the_fault():
         assert not report.get("tables_half_restored")
-
-
-@known("N713: `restore --dropped` does not start over from a later backup")
-def test_a_restore_of_a_dropped_table_starts_over_when_a_backup_ends(
-    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Two dropped tables with the same rows come to share one copy. Either's may go, so both are being restored."""
-    del frail.urls[1]
-    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
-    frail.start_nodes(*NO_PACKS, "--shards=1", "--shards-per-node=0")
-    create(frail, table="kept.other")
-    Writer(frail, table="kept.other").append("other")
-    restore = ("restore", "--from", VAULT, "--table", TABLE, "--dropped", "1", "--as")
-
-    def load_and_drop() -> None:
-        create(frail)
-        Writer(frail).append("same")
-        frail.run("backup", "--to", VAULT)
-        frail.run("table", "drop", TABLE, "--yes")
-        frail.run("backup", "--to", VAULT)
-
-    load_and_drop()
-    with paused_at(frail, reads_a_copy, *restore, "kept.first") as first:
-        load_and_drop()
-        with paused_at(frail, reads_a_copy, *restore, "kept.second") as second:
-            frail.run("backup", "--to", VAULT)
-
-    errors = b"".join(slow.communicate(timeout=PATIENCE_S)[1] for slow in (first, second))
-    for name, slow in (("kept.first", first), ("kept.second", second)):
-        if slow.returncode != 0:
-            frail.run(*restore, name)
-        assert notes(frail, name) == ["same"]
-    with the_fault():
-        assert b"does not hold all" not in errors

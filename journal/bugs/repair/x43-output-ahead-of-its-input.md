@@ -11,5 +11,14 @@ The earlier entries are listed as superseded in the run's result. Rewriting thei
 
 **Cost.** Another reading of those inputs' logs. Release 0.3 cannot read a backup with superseded entries.
 
-**Left.** A restore straight from a running cluster, jobs that feed each other in a circle, and an input that was created during the run can still leave a cursor ahead. The restore names each. `test_known_recoveries.py` has the last as an expected failure.
+**A restore from a running cluster** now catches up by the same code, unless its source has lost something. What it first stored of such an input becomes garbage.
+`test_a_restore_from_a_running_cluster_reads_a_jobs_input_again` failed before.
+
+**An input that was made during the run** has a timeline that no copied table has. The run then reads every log again to find its table, and takes that in place of any earlier one of the name.
+Both cases of `test_a_backup_holds_a_jobs_input_that_was_made_while_it_ran` failed before. A cursor on a table that is gone, or in another cluster, costs every run that second reading.
+
+**Left.** Jobs that feed each other in a circle stay ahead if they commit between every two of the ten readings. The restore names them, and `test_known_recoveries.py` has that as an expected failure.
+Reading all earlier inputs together was considered. It only narrows the gap, since several logs are never read at one instant, and a plain chain would no longer be sure to settle.
+A sure fix must wind an output back to an earlier commit, whose rows a generation does not keep apart, or have the nodes hold commits back for the backup.
+
 After an accepted loss a delete's rows may be back. No fix is possible, since the lost objects were the only record of the delete.

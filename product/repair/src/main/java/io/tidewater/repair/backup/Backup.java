@@ -5,10 +5,11 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Identity;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Copy;
-import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
@@ -35,7 +36,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,8 +55,7 @@ public final class Backup implements Source.Sink {
 
     private static final int TABLES_IN_A_PART = 1000;
 
-    /** Each mends one step of a chain of jobs. Jobs that feed each other in a circle could go on for ever. */
-    private static final int MOST_CATCH_UPS = 10;
+    private static final int KEYS_SEARCHED = 10;
 
     /** How soon a run notices that another has taken over. It could not finish anyway. */
     private static final Duration RIVAL_INTERVAL = Duration.ofSeconds(5);
@@ -74,7 +73,7 @@ public final class Backup implements Source.Sink {
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
 
     /** A table in this run's index. */
-    private record Entry(String id, TableFolders folders, int tablets, long rows, int part) {}
+    private record Entry(String id, TableFolders folders, long rows, int part) {}
 
     /**
      * How a run treats what earlier ones copied.
@@ -123,11 +122,31 @@ public final class Backup implements Source.Sink {
         source.overlap(url).ifPresent(own -> {
             throw refusal(url + " overlaps " + own + ", which is or was the cluster's. Give the backup another prefix");
         });
-        return Reservation.make(backup, RESERVATION).thenAccept(ours -> {
-            if (!ours) {
-                throw refusal(url + " holds objects, and is not a backup. Give an empty prefix");
-            }
-        });
+        return Reservation.make(backup, RESERVATION)
+                .thenCompose(ours -> ours
+                        ? Futures.done()
+                        : showsRuns(backup).thenCompose(isBackup -> {
+                            if (!isBackup) {
+                                throw refusal(url + " holds objects, and is not a backup. Give an empty prefix");
+                            }
+                            return Reservation.renew(backup, RESERVATION);
+                        }));
+    }
+
+    /** Whether a prefix without the reservation is a backup that has lost it. Another program may have a folder of this name. */
+    static CompletableFuture<Boolean> showsRuns(ObjectStore prefix) {
+        return prefix.list(RUNS, "", KEYS_SEARCHED)
+                .thenCompose(keys -> keys.stream()
+                        .filter(key -> key.matches(RUNS + "\\d{12}"))
+                        .findFirst()
+                        .map(key -> Futures.all(Stream.of(key, Keys.CLUSTER, Identity.KEY)
+                                        .map(prefix::find)
+                                        .toList())
+                                .thenApply(found -> found.getFirst()
+                                                .filter(bytes -> !Envelope.isDamaged(bytes))
+                                                .isPresent()
+                                        && found.stream().skip(1).allMatch(Optional::isEmpty)))
+                        .orElseGet(() -> Futures.completed(false)));
     }
 
     private static CompletableFuture<Runs.Run> begin(Runs runs, RunEntry entry, ObjectStore backup) {
@@ -183,7 +202,7 @@ public final class Backup implements Source.Sink {
                     last.ifPresent(
                             earlier -> source.requirePassed(earlier.result().logEnds()));
                     return source.copyTo(this)
-                            .thenCompose(_ -> catchUpWithJobs(source, Set.of(), MOST_CATCH_UPS))
+                            .thenCompose(_ -> source.catchUpWithJobs(cursors, this::supersede, this))
                             .thenCompose(_ -> namespaces.isEmpty()
                                     ? Futures.done()
                                     : store(
@@ -225,24 +244,13 @@ public final class Backup implements Source.Sink {
                 .thenCompose(bytes -> backup.overwrite(IndexPart.keyOf(run, number), bytes));
     }
 
-    /** A job's output that was read after its input may hold results of later rows, so that input is read again. */
-    private CompletableFuture<Void> catchUpWithJobs(ClusterSource source, Set<CursorAhead> tried, int rounds) {
-        List<CursorAhead> ahead = cursors.ahead();
-        Set<TableName> inputs = ahead.stream()
-                .filter(cursor -> !tried.contains(cursor))
-                .flatMap(cursor -> Stream.ofNullable(cursor.input()))
-                .collect(Collectors.toCollection(TreeSet::new));
-        if (inputs.isEmpty() || rounds == 0) {
-            return Futures.done();
+    private void supersede(Set<TableName> tables) {
+        for (TableName table : tables) {
+            Entry earlier = entries.remove(table);
+            if (earlier != null) {
+                superseded.add(new RunResult.Superseded(earlier.part, table));
+            }
         }
-        var again = new TreeMap<TableName, Integer>();
-        for (TableName input : inputs) {
-            Entry earlier = Objects.requireNonNull(entries.remove(input));
-            superseded.add(new RunResult.Superseded(earlier.part, input));
-            again.put(input, earlier.tablets);
-        }
-        cursors.forget(inputs);
-        return source.copyAgain(again, this).thenCompose(_ -> catchUpWithJobs(source, Set.copyOf(ahead), rounds - 1));
     }
 
     private CompletableFuture<RunResult> conclude(ClusterSource source, Optional<Runs.Run> last, long beganAtMillis) {
@@ -468,7 +476,6 @@ public final class Backup implements Source.Sink {
                     new Entry(
                             table.definition().id(),
                             TableFolders.of(image.definition()),
-                            image.tablets().size(),
                             table.baseRows() + image.rowsOutsideBase(),
                             part));
         }

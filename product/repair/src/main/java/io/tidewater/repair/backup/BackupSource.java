@@ -42,6 +42,7 @@ public final class BackupSource implements Source {
     /** Nothing if the prefix is not a backup's. */
     public static CompletableFuture<Optional<Source>> open(ObjectStore backup, Workshop shop) {
         return Reservation.has(backup, Backup.RESERVATION)
+                .thenCompose(reserved -> reserved ? Futures.completed(true) : Backup.showsRuns(backup))
                 .thenCompose(isBackup ->
                         isBackup ? latest(backup, shop).thenApply(Optional::of) : Futures.completed(Optional.empty()));
     }
@@ -91,6 +92,7 @@ public final class BackupSource implements Source {
                         run.result().droppedParts(),
                         dates -> Index.read(backup, run, dates.part(), shop)
                                 .thenApply(part -> new Dropped(
+                                        this,
                                         provenance().asOf(dates.asOfMillis()),
                                         new Part(
                                                 backup,
@@ -109,7 +111,12 @@ public final class BackupSource implements Source {
                                 .orElseGet(() -> Futures.failed(failure))));
     }
 
-    private record Dropped(Provenance provenance, Batch table) implements Source {
+    private record Dropped(Source whole, Provenance provenance, Batch table) implements Source {
+        @Override
+        public CompletableFuture<Optional<Source>> successor() {
+            return whole.successor();
+        }
+
         @Override
         public CompletableFuture<Void> copyTo(Sink sink) {
             return sink.copy(table);

@@ -2,12 +2,14 @@ package io.tidewater.repair.copy;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.snapshot.SavedTransaction;
@@ -18,6 +20,7 @@ import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,9 @@ import java.util.function.Function;
  */
 public final class ClusterSource implements Source {
     private static final int MOST_TABLES_IN_A_COHORT = 5_000;
+
+    /** Each mends one step of a chain of jobs. Jobs that feed each other in a circle could go on for ever. */
+    private static final int MOST_CATCH_UPS = 10;
 
     /** A table of several tablets, as far as the shards that were read so far show it. */
     private record Spread(int tablets, long loggedBytes) {
@@ -130,12 +136,61 @@ public final class ClusterSource implements Source {
         });
     }
 
-    /** After {@link #copyTo}, gives the sink a later state of these tables, which have so many tablets. */
-    public CompletableFuture<Void> copyAgain(Map<TableName, Integer> tables, Sink sink) {
-        var sizes = new TreeMap<TableName, Spread>();
-        tables.forEach((table, tablets) ->
-                sizes.put(table, spread.getOrDefault(table, new Spread(tablets, single.getOrDefault(table, 0L)))));
-        return copyInCohorts(sizes, sink);
+    @Override
+    public CompletableFuture<Void> catchUpWithJobs(Cursors cursors, Consumer<Set<TableName>> forget, Sink sink) {
+        return catchUp(cursors, forget, sink, Set.of(), MOST_CATCH_UPS);
+    }
+
+    private CompletableFuture<Void> catchUp(
+            Cursors cursors, Consumer<Set<TableName>> forget, Sink sink, Set<CursorAhead> tried, int rounds) {
+        if (rounds == 0) {
+            return Futures.done();
+        }
+        List<CursorAhead> ahead = cursors.ahead();
+        return inputsOf(ahead.stream().filter(cursor -> !tried.contains(cursor)).toList())
+                .thenCompose(inputs -> {
+                    if (inputs.isEmpty()) {
+                        return Futures.done();
+                    }
+                    cursors.forget(inputs.keySet());
+                    forget.accept(inputs.keySet());
+                    return copyInCohorts(inputs, sink)
+                            .thenCompose(_ -> catchUp(cursors, forget, sink, Set.copyOf(ahead), rounds - 1));
+                });
+    }
+
+    /** An input that the sink lacks may have been made since its shard was read, and only the logs can name it. */
+    private CompletableFuture<Map<TableName, Spread>> inputsOf(List<CursorAhead> cursors) {
+        var inputs = new ConcurrentSkipListMap<TableName, Spread>();
+        var unknown = new HashSet<Long>();
+        for (CursorAhead cursor : cursors) {
+            TableName input = cursor.input();
+            if (input == null) {
+                Position.allIn(cursor.cursor()).forEach(position -> unknown.add(position.timeline()));
+            } else {
+                inputs.put(input, spread.getOrDefault(input, new Spread(1, single.getOrDefault(input, 0L))));
+            }
+        }
+        if (unknown.isEmpty()) {
+            return Futures.completed(inputs);
+        }
+        return readEachLog(manifest -> {
+                    for (Tablet tablet : manifest.tablets()) {
+                        TableDefinition table = tablet.definition();
+                        if (tablet.isHome()
+                                && !tablet.isDropped()
+                                && tablet.home().base().timeline().restoredFrom(table).ended().stream()
+                                        .anyMatch(span -> unknown.contains(span.id()))) {
+                            inputs.put(
+                                    table.name(),
+                                    new Spread(
+                                            table.tablets(),
+                                            table.tablets()
+                                                    * tablet.generations().loggedBytes()));
+                        }
+                    }
+                })
+                .thenApply(_ -> inputs);
     }
 
     private CompletableFuture<Void> copyInCohorts(Map<TableName, Spread> tables, Sink sink) {

@@ -24,6 +24,11 @@ public final class Reservation {
                         : Futures.completed(false));
     }
 
+    /** For a prefix that is known to have had this reservation. */
+    public static CompletableFuture<Void> renew(ObjectStore bucket, String reason) {
+        return bucket.upload(StoreProbe.KEY, markOf(reason));
+    }
+
     /** Whether the prefix is empty, or has this reservation. */
     public static CompletableFuture<Boolean> isFreeFor(ObjectStore bucket, String reason) {
         return bucket.list("", "", 1)

@@ -13,7 +13,9 @@ import io.tidewater.core.format.record.StagedBatch;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Where tables are copied from: a cluster's buckets, whether or not its nodes run, or a backup. */
 public interface Source {
@@ -21,6 +23,17 @@ public interface Source {
 
     /** Gives each table to the sink, and again for as long as it asks for a later state. */
     CompletableFuture<Void> copyTo(Sink sink);
+
+    /**
+     * After {@link #copyTo}. A job's output may hold results of rows that came after its input was read, so the sink is given a later
+     * state of each such input, if the source can have one.
+     *
+     * @param cursors to which the sink adds each table
+     * @param forget makes the sink give up whatever it has under these names
+     */
+    default CompletableFuture<Void> catchUpWithJobs(Cursors cursors, Consumer<Set<TableName>> forget, Sink sink) {
+        return Futures.done();
+    }
 
     /** A later state of the whole source, which would explain why objects of this one are missing. */
     default CompletableFuture<Optional<Source>> successor() {

@@ -3,6 +3,7 @@ package io.tidewater.repair.restore;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.SavedBase;
@@ -18,7 +19,6 @@ import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.TabletImage;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The states from which a restored cluster's shards start, gathered table by table. Thread-safe. */
 final class FirstStates {
@@ -37,7 +38,7 @@ final class FirstStates {
 
     private final NewCluster cluster;
     private final Map<ShardId, Shard> shards = new HashMap<>();
-    private final Set<String> used = new HashSet<>();
+    private final Map<TableName, List<String>> keys = new HashMap<>();
 
     FirstStates(NewCluster cluster) {
         this.cluster = cluster;
@@ -45,7 +46,7 @@ final class FirstStates {
 
     synchronized void add(TableMove.Moved moved) {
         TableImage table = moved.image();
-        used.addAll(moved.keys());
+        keys.put(table.name(), List.copyOf(moved.keys()));
         for (TabletImage tablet : table.tablets()) {
             Shard shard = shardNamed(cluster.shardOf(table.name(), tablet.index()));
             shard.tablets.add(save(table, tablet, shard.schemas));
@@ -54,6 +55,20 @@ final class FirstStates {
                         range.key(), Objects.requireNonNull(moved.packs().get(range.key())));
             }
         }
+    }
+
+    /** A pack stays if another table has rows in it. */
+    synchronized void forget(Set<TableName> tables) {
+        keys.keySet().removeAll(tables);
+        Set<String> used = used();
+        for (Shard shard : shards.values()) {
+            shard.tablets.removeIf(tablet -> tables.contains(tablet.table()));
+            shard.packs.keySet().retainAll(used);
+        }
+    }
+
+    private Set<String> used() {
+        return keys.values().stream().flatMap(List::stream).collect(Collectors.toSet());
     }
 
     /** Every generation is sealed, so the nodes merge all rows at once, and stock readers soon have them. */
@@ -128,7 +143,7 @@ final class FirstStates {
                 List.of(),
                 List.of(),
                 List.of(),
-                id.start() == 0 ? cluster.storedBut(used) : List.of(),
+                id.start() == 0 ? cluster.storedBut(used()) : List.of(),
                 shard.packs.entrySet().stream()
                         .map(pack -> new Snapshot.Pack(pack.getKey(), pack.getValue()))
                         .toList(),

@@ -34,7 +34,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * One run that makes a new cluster from a source's tables (rule R15). It stores their objects and a first snapshot of each
@@ -58,8 +57,7 @@ public final class Restore implements Source.Sink {
     private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
     private final Set<TableName> harmed = ConcurrentHashMap.newKeySet();
     private final Set<TableName> halfRestored = new ConcurrentSkipListSet<>();
-    private final LongAdder tables = new LongAdder();
-    private final LongAdder rows = new LongAdder();
+    private final Map<TableName, Long> rows = new ConcurrentHashMap<>();
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
 
     private Restore(NewCluster cluster, Workshop shop) {
@@ -178,6 +176,10 @@ public final class Restore implements Source.Sink {
             Source source, NewCluster cluster, Workshop shop) {
         var restore = new Restore(cluster, shop);
         return source.copyTo(restore)
+                // No reading brings back an input's lost rows.
+                .thenCompose(_ -> restore.losses.isEmpty()
+                        ? source.catchUpWithJobs(restore.cursors, restore::forget, restore)
+                        : Futures.done())
                 .thenRun(() -> {
                     if (source.mayLackNamespaceRules()) {
                         restore.turnOffDefaultRetentions();
@@ -210,8 +212,8 @@ public final class Restore implements Source.Sink {
 
     private RunResult result(Source source) {
         return new RunResult(
-                tables.sum(),
-                rows.sum(),
+                rows.size(),
+                rows.values().stream().mapToLong(Long::longValue).sum(),
                 0,
                 losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
                 source.firstStates(),
@@ -256,13 +258,18 @@ public final class Restore implements Source.Sink {
             halfRestored.add(moved.image().name());
         }
         cursors.add(moved.image());
-        tables.increment();
-        rows.add(moved.rows());
+        rows.put(moved.image().name(), moved.rows());
         shop.countTable();
         if (!copied.image().flaws().isEmpty()) {
             lose(lossOf(moved));
         }
         states.add(harmed.contains(moved.image().name()) ? withoutRetention(moved) : moved);
+    }
+
+    private void forget(Set<TableName> tables) {
+        rows.keySet().removeAll(tables);
+        halfRestored.removeAll(tables);
+        states.forget(tables);
     }
 
     private void turnOffDefaultRetentions() {
