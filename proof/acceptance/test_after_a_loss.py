@@ -228,3 +228,24 @@ def test_a_restores_first_receipt_is_right_for_columns_that_only_another_tablet_
     assert table.scan(snapshot_id=table.metadata.current_snapshot_id).to_arrow().to_pylist() == [
         {"id": 1, "score": None}
     ]
+
+
+def test_rows_whose_delete_was_lost_are_not_new_at_a_position_from_after_it(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS)
+    create(frail)
+    for note in ("kept", "deleted"):
+        Writer(frail).append(note)
+    with connect(frail) as client:
+        before = client.checkpoint(TABLE).position
+        with lost_from_the_log(frail):
+            client.delete(TABLE, "note = 'deleted'")
+            assert client.checkpoint(TABLE).position == before
+
+    assert TABLE.encode() in frail.run("restore", "--from", "s3://lake/frail", "--store", NEW, "--yes").stdout
+
+    serve(frail, NEW)
+    Writer(frail, "later").append("new")
+    with connect(frail) as client:
+        receipt = client.checkpoint(TABLE)
+        assert sorted(receipt.scan().to_arrow()["note"].to_pylist()) == ["deleted", "kept", "new"]
+        assert receipt.scan(since=before).to_arrow()["note"].to_pylist() == ["new"]
