@@ -6,12 +6,8 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | --- | --- | --- |
 | placement | A node whose log writes took 0.6 s kept its shards for over 40 s | seen, before and after the fixes to placement |
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
-| repair | After `restore --yes`, a scan since a position had three rows more than its model. A lost delete may explain them | seen once |
-| repair | Copying `identity` to a lost `cluster` puts an upgraded cluster at level 3 for a minute | read |
 | Kafka | Behind `Flatten`, a record without a schema that has both `-0.0` and `0.0` is refused | seen |
-| backup | One that loses its `stripe` object can be neither restored nor continued | read |
 | restore | `restore --from` a cluster cannot see what the nodes' disks show. `--dropped N` counts anew after each backup | read |
-| restore | A restored manifest list's bounds may name an erased partition value while the table is idle | read |
 | upgrade | No test replays one log with both releases and compares the states, which would have caught N584 | |
 | upgrade | A first rename may turn the partition field `at_day` into `at_day_0`, if a column is called `AT_DAY`. Stock readers were not tried | read |
 | upgrade | In one rolling upgrade two replacements got `schema_conflict` and two repeats 410, probably from nodes of 0.3 | seen once |
@@ -23,5 +19,4 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
 | clients | Python may count any reopening of a stream as having heard its failure, which Java does not | read |
 | posts | One wrong `Date` that is far behind gets a node's posts refused until the next. `WaryClock` could date them instead | read |
-| repair | A second `accept-loss` may delete a parent's note that it was whole, and so excuse a sibling's loss | read |
 | loads | A file with tabs whose one column's name has two commas is still split at the commas | seen |
