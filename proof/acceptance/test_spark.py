@@ -320,8 +320,11 @@ def test_once_takes_no_new_querys_batches_for_those_of_one_whose_folder_was_dele
         "dated",
         "pooled",
         "inherited",
-        pytest.param("unrelated", marks=known("N692: neither the thread nor the frame tells of the query")),
-        pytest.param("joined", marks=known("N725: a join has the session of its left side")),
+        "unrelated",
+        "joined",
+        "followed",
+        "day",
+        pytest.param("hour", marks=known("N724: the id makes a time of day, which a job may repeat on purpose")),
     ],
 )
 def test_once_knows_a_new_query_however_its_batch_is_written(
@@ -330,9 +333,17 @@ def test_once_knows_a_new_query_however_its_batch_is_written(
     table = f"web.{way}"
     secured.create(table, "id long")
 
+    texts = {
+        "glued": "clicks_v2{}",
+        "dated": "2027-01-05-{}",
+        "followed": "clicks-{}7",
+        "day": "2027-01-{:02}",
+        "hour": "2027-01-05T{:02}",
+    }
+
     def store(frame: DataFrame, epoch: int) -> None:
-        if way in ("glued", "dated"):
-            return write(frame, once=f"clicks_v2{epoch}" if way == "glued" else f"2027-01-05-{epoch}").save(table)
+        if way in texts:
+            return write(frame, once=texts[way].format(epoch)).save(table)
         rows = frame.select("id") if way == "pooled" else spark.range(1)
         if way == "joined":
             rows = rows.join(frame, "id")
@@ -340,8 +351,9 @@ def test_once_knows_a_new_query_however_its_batch_is_written(
         with ThreadPoolExecutor() as pool:
             pool.submit(inheritable_thread_target(spark)(save) if way == "inherited" else save, table).result()
 
-    run_new_query(spark, tmp_path / "first", store)
-    assert ids_of(client, table) == [0]
+    batches = 2 if way in ("followed", "hour") else 1
+    run_new_query(spark, tmp_path / "first", store, batches)
+    assert ids_of(client, table) == [0] * batches
 
     failure = ""
     try:
@@ -357,21 +369,46 @@ def test_once_lets_a_new_query_repeat_a_text_without_the_batchs_id(
 ) -> None:
     secured.create("web.repeated", "id long")
     texts = ["monday", "2027-01-05", "2027-01-10", "clicks_20270120", "2027-10", "2027-01-05T00:00:00", "week-05"]
+    texts += ["week-15", "2027-01-11", "year=2027/month=01/day=10"]
+    texts += [f"2027-01-05T00:00:00{rest}" for rest in (".000Z", "-08:00", "+0000")]
 
     def store(frame: DataFrame, _: int) -> None:
         for text in texts:
             write(frame, once=text).save("web.repeated")
 
     for folder in ("first", "second"):
-        run_new_query(spark, tmp_path / folder, store)
+        run_new_query(spark, tmp_path / folder, store, batches=2)
 
     assert ids_of(client, "web.repeated") == [0] * len(texts)
 
 
-def run_new_query(spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None]) -> None:
-    (folder / "source").mkdir(parents=True)
-    (folder / "source/0.json").write_text('{"id": 0}')
-    files = spark.readStream.schema("id long").json(str(folder / "source"))
+def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.beside", "id long")
+
+    def store_from_pool(*texts: str) -> None:
+        with ThreadPoolExecutor() as pool:
+            for text in texts:
+                pool.submit(write(spark.range(1), once=text).save, "web.beside").result()
+
+    def own_query(*_: object) -> None:
+        run_new_query(spark, tmp_path / "own", lambda _, epoch: store_from_pool(f"clicks-{epoch}", "2027-01-10"))
+
+    run_new_query(spark, tmp_path / "first", own_query)
+    for commit in (tmp_path / "own/checkpoint/commits").iterdir():
+        commit.unlink()
+    run_new_query(spark, tmp_path / "second", own_query)
+    store_from_pool("clicks-0")
+
+    assert ids_of(client, "web.beside") == [0, 0]
+
+
+def run_new_query(spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None], batches: int = 1) -> None:
+    (folder / "source").mkdir(parents=True, exist_ok=True)
+    for batch in range(batches):
+        (folder / f"source/{batch}.json").write_text('{"id": 0}')
+    files = spark.readStream.schema("id long").option("maxFilesPerTrigger", 1).json(str(folder / "source"))
     writer = files.writeStream.foreachBatch(store).trigger(availableNow=True)
     writer.start(checkpointLocation=str(folder / "checkpoint")).awaitTermination()
 

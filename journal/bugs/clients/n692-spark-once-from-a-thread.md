@@ -10,5 +10,4 @@
 
 **Cost.** It uses Spark's internal `StreamExecution`, and falls back on the thread's properties. It also refused every dated text on a rerun, which is [N724](n724-spark-dated-once-refused.md).
 
-**Open.** If another thread writes a frame of the outer session, nothing links it to a query, and it looks like a batch job that runs again. That is the test's expected failure, `unrelated`.
-Taking any running query for the writer's would refuse such jobs. `inheritable_thread_target` avoids it.
+**The rest.** A frame of the outer session, written by another thread, was still skipped. The fix of [N725](n725-spark-once-of-a-join-from-a-pool.md) covers it.

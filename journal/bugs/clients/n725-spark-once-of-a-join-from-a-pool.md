@@ -1,9 +1,14 @@
-# N725: Spark's `once` skips a new query's `lookup.join(batch)` that a pool writes
+# N725, N752: Spark's `once` skipped a new query's batches from a pool, and under Spark Connect
 
-**Found by** an independent model-run test of the fix of [N692](n692-spark-once-from-a-thread.md), on real Spark. It is open, and 0.3.0 does the same.
+**Found by** independent model-run tests on real Spark: N725 with `lookup.join(batch)` from a pool, and N752 with the manual's own text under Spark Connect. 0.3.0 does the same.
 
-**Cause.** The writer finds the query by the frame's session, and a join has that of its left side. So N692's open case is wider than the manual said.
+**Cause.** The writer found the query by the frame's session or the thread's properties. A join has the session of its left side, and Connect's calls have neither. It is also what [N692](n692-spark-once-from-a-thread.md) left open.
 
-**No code was tried.** The writer does not see the plan that feeds it. `batch.join(lookup)` or `inheritable_thread_target` avoids it, and the manual now names the case.
+**Fix.** Such a write may belong to any query that is in `foreachBatch` at that moment and whose batch's id the text holds. The cursor notes all of those. A repeat fails if it has such queries and none of them is noted.
 
-**Test.** The case `joined` of `test_spark.py::test_once_knows_a_new_query_however_its_batch_is_written` is expected to fail.
+**Rejected.** Reading the write's plan, which links a join but not a frame made of collected rows.
+
+**Tests.** The cases `joined` and `unrelated` of `test_spark.py::test_once_knows_a_new_query_however_its_batch_is_written` failed before. `test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries` guards against refusals.
+Connect was checked with the finder's script, since the tests' Python has no gRPC.
+
+**Cost.** A batch job's repeat is refused if both its runs met different queries in a batch whose id ends a number of its text. Such a write still takes a name of its own, so that two drivers never choose different ones.

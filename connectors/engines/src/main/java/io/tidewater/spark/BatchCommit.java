@@ -4,6 +4,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
+import java.util.HashMap;
 import java.util.UUID;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -38,35 +39,46 @@ record BatchCommit(
 
     @Override
     public void commit(WriterCommitMessage[] messages) {
-        Once note = new Once("spark/" + UUID.randomUUID(), null);
-        String query = null;
-        if (once != null) {
-            RunningEpoch epoch = RunningEpoch.find();
-            note = Once.of(once, epoch.number());
-            query = epoch.queryThatNumbers(once);
-        }
         try (Tidewater client = target.connect()) {
-            // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
-            var holder = new Holder(client, target.table(), note.name());
-            try {
-                if (note.isFromAnotherQuery(holder.cursor(), query)) {
-                    throw Target.refusal(target + " has the write \"" + once + "\" from another query, as after its"
-                            + " checkpoint folder was deleted, so these may be other rows. To store them, change the"
-                            + " text, or delete the transaction " + note.name());
-                } else if (once != null
-                        && (note.isIn(holder.cursor()) || Once.isNotedAnywhere(once, client, target.table()))) {
-                    LOG.warn("{} already has the write \"{}\", so this one is not stored", target, once);
-                } else {
-                    holder.publish(
-                            Tasks.outputs(messages),
-                            note.addedTo(holder.cursor(), query),
-                            columns.checked(replace, holder.table()));
-                }
-            } finally {
-                if (once == null) {
-                    forget(client, note.name());
-                }
+            if (once != null) {
+                commitOnce(client, once, messages);
+                return;
             }
+            String name = "spark/" + UUID.randomUUID();
+            var holder = new Holder(client, target.table(), name);
+            try {
+                holder.publish(Tasks.outputs(messages), "done", columns.checked(replace, holder.table()));
+            } finally {
+                forget(client, name);
+            }
+        }
+    }
+
+    private void commitOnce(Tidewater client, String text, WriterCommitMessage[] messages) {
+        RunningEpoch.Found epochs = RunningEpoch.find();
+        Once note = Once.of(text, epochs.own());
+        // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
+        var holder = new Holder(client, target.table(), note.name());
+        var cursors = new HashMap<String, String>();
+        for (var stored : client.listTransactions(target.table())) {
+            if (stored.cursor() != null) {
+                cursors.put(stored.name(), stored.cursor());
+            }
+        }
+        // The held cursor is the one that the commit replaces.
+        cursors.compute(note.name(), (name, listed) -> holder.cursor());
+        Once earlier = Once.find(text, cursors).orElse(null);
+        if (earlier == null) {
+            holder.publish(
+                    Tasks.outputs(messages),
+                    note.addedTo(holder.cursor(), text, epochs.possible()),
+                    columns.checked(replace, holder.table()));
+        } else if (earlier.isFromAnotherQuery(text, cursors, epochs.possible())) {
+            throw Target.refusal(target + " has the write \"" + text + "\" from another query, as after its"
+                    + " checkpoint folder was deleted, so these may be other rows. To store them, change the"
+                    + " text, or delete the transaction " + earlier.name());
+        } else {
+            LOG.warn("{} already has the write \"{}\", so this one is not stored", target, text);
         }
     }
 

@@ -1,18 +1,21 @@
 package io.tidewater.spark;
 
-import io.tidewater.client.Tidewater;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table notes that it has the write with some text. Most texts get a transaction's name of their own. Those of a query's
- * epochs would use the names up, so they share one, whose cursor has a bit for each. A cursor ends in the id of the first query, if any,
- * to write a text that holds its epoch's number.
+ * epochs would use the names up, so they share one, whose cursor has a bit for each. After a blank, a cursor names the query that first wrote
+ * a text that holds its epoch's number, or each that may have. Any other text's cursor lists its possible epochs as {@code ;QUERY@7;}.
  *
  * @param bit is null if the name is this write's alone
  */
@@ -23,22 +26,24 @@ record Once(String name, @Nullable Integer bit) {
     private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,17}|0(?![0-9])");
 
     /** @param epoch the one that the write is part of, if it belongs to a query */
-    static Once of(String text, @Nullable String epoch) {
+    static Once of(String text, @Nullable RunningEpoch epoch) {
         return NUMBER.matcher(text)
                 .results()
-                .filter(number -> number.group().equals(epoch))
+                .filter(number -> epoch != null && number.group().equals(epoch.number()))
                 .map(number -> shared(text, number))
                 .reduce(alone(text), (earlier, later) -> later);
     }
 
-    /** Looks wherever a text may be noted, since its earlier write may have been in a query and this one not, or the reverse. */
-    static boolean isNotedAnywhere(String text, Tidewater client, String table) {
-        List<Once> places = Stream.concat(
+    /**
+     * Looks wherever a text may be noted, since its earlier write may have been in a query and this one not, or the reverse.
+     *
+     * @param cursors are the table's, by their transactions' names
+     */
+    static Optional<Once> find(String text, Map<String, String> cursors) {
+        return Stream.concat(
                         Stream.of(alone(text)), NUMBER.matcher(text).results().map(number -> shared(text, number)))
-                .toList();
-        return client.listTransactions(table).stream()
-                .anyMatch(stored -> places.stream()
-                        .anyMatch(place -> place.name.equals(stored.name()) && place.isIn(stored.cursor())));
+                .filter(place -> place.isIn(cursors.get(place.name)))
+                .findFirst();
     }
 
     private static Once alone(String text) {
@@ -53,27 +58,65 @@ record Once(String name, @Nullable Integer bit) {
                 (epoch - first));
     }
 
-    boolean isIn(@Nullable String cursor) {
+    private boolean isIn(@Nullable String cursor) {
         return cursor != null && (bit == null || bitsOf(cursor).get(bit));
     }
 
     /** A new query counts its epochs from 0 again, so the same text may stand for other rows. */
-    boolean isFromAnotherQuery(@Nullable String cursor, @Nullable String query) {
-        String first = queryOf(cursor);
-        return isIn(cursor) && first != null && query != null && !first.equals(query);
+    boolean isFromAnotherQuery(String text, Map<String, String> cursors, List<RunningEpoch> epochs) {
+        String cursor = Objects.requireNonNull(cursors.get(name));
+        String first = queriesOf(cursor);
+        if (first != null) {
+            List<String> own = queriesThatNumber(text, epochs);
+            return !own.isEmpty() && own.stream().noneMatch(first::contains);
+        }
+        return epochs.stream().noneMatch(epoch -> cursor.contains(entryOf(epoch)))
+                && epochs.stream().anyMatch(epoch -> wasCounted(text, cursor, epoch, cursors));
     }
 
-    String addedTo(@Nullable String cursor, @Nullable String query) {
+    /** Digits amid others, as in week-05, are an epoch's number if they changed with it in the query that wrote them. */
+    private static boolean wasCounted(String text, String cursor, RunningEpoch epoch, Map<String, String> cursors) {
+        long number = Long.parseLong(epoch.number());
+        for (String writer : cursor.split(";", -1)) {
+            if (writer.endsWith("@" + number)) {
+                for (long other : new long[] {number - 1, number + 1}) {
+                    String then = writer.substring(0, writer.indexOf('@') + 1) + other + ";";
+                    if (epoch.renumber(text, other).stream()
+                            .anyMatch(its ->
+                                    cursors.getOrDefault(alone(its).name, "").contains(then))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    String addedTo(@Nullable String cursor, String text, List<RunningEpoch> epochs) {
+        String queries = String.join(",", queriesThatNumber(text, epochs));
         if (bit == null) {
-            return query == null ? "done" : "done " + query;
+            return queries.isEmpty()
+                    ? epochs.stream().map(Once::entryOf).collect(Collectors.joining("", "done", ""))
+                    : "done " + queries;
         }
         BitSet bits = cursor == null ? new BitSet() : bitsOf(cursor);
         bits.set(bit);
-        String first = queryOf(cursor) == null ? query : queryOf(cursor);
-        return Base64.getEncoder().encodeToString(bits.toByteArray()) + (first == null ? "" : " " + first);
+        String first = Objects.requireNonNullElse(queriesOf(cursor), queries);
+        return Base64.getEncoder().encodeToString(bits.toByteArray()) + (first.isEmpty() ? "" : " " + first);
     }
 
-    private static @Nullable String queryOf(@Nullable String cursor) {
+    private static List<String> queriesThatNumber(String text, List<RunningEpoch> epochs) {
+        return epochs.stream()
+                .filter(epoch -> epoch.endsANumberIn(text))
+                .map(RunningEpoch::query)
+                .toList();
+    }
+
+    private static String entryOf(RunningEpoch epoch) {
+        return ";" + epoch.query() + "@" + epoch.number() + ";";
+    }
+
+    private static @Nullable String queriesOf(@Nullable String cursor) {
         return cursor == null || !cursor.contains(" ") ? null : cursor.substring(cursor.indexOf(' ') + 1);
     }
 

@@ -1,51 +1,84 @@
 package io.tidewater.spark;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The query whose {@code foreachBatch} a write is part of, and the epoch's number. Both are null outside a query. */
-record RunningEpoch(@Nullable String query, @Nullable String number) {
+/** A query whose {@code foreachBatch} a write may be part of, and the epoch's number. */
+record RunningEpoch(String query, String number) {
     private static final Logger LOG = LoggerFactory.getLogger(RunningEpoch.class);
 
-    /** A month or a day, as in 2027-01, 2027/01/05 or 20270105, and any time of day after it. */
-    private static final Pattern DATE = Pattern.compile("(?<![0-9])20[0-9]{2}"
-            + "(([-/_.])(0[1-9]|1[0-2])(\\2[0-3][0-9])?|(0[1-9]|1[0-2])[0-3][0-9])"
-            + "([T ][0-9]{2}(:[0-9]{2}){1,2}(\\+[0-9]{2}:[0-9]{2})?|T[0-9]{2}([0-9]{2}){0,2})?");
+    private static final String MONTH = "(0[1-9]|1[0-2])";
+    private static final String DAY = "(0[1-9]|[12][0-9]|3[01])";
+    private static final String TIME =
+            "([T ][0-9]{2}(:[0-9]{2}){1,2}(\\.([0-9]{3}){1,3})?([+-][0-9]{2}:[0-9]{2}|\\+[0-9]{4})?"
+                    + "|T[0-9]{2}([0-9]{2}){0,2})";
 
-    /** A pool's threads lack the query's properties, or keep stale ones. But a batch's frame has a session that is the query's alone. */
-    static RunningEpoch find() {
+    /** A month or a day, as in 2027-01, 2027/01/05, 20270105 or year=2027/month=01, and any time of day after it. */
+    private static final Pattern DATE = Pattern.compile("(?<![0-9])20[0-9]{2}(([-/_.])" + MONTH + "(\\2" + DAY + ")?|"
+            + MONTH + DAY + "|/month=" + MONTH + "(/day=" + DAY + "(/hour=[0-9]{2})?)?)" + TIME + "?");
+
+    /**
+     * @param own is the one that the frame or the thread tells of
+     * @param possible include the write's own, if it has one
+     */
+    record Found(@Nullable RunningEpoch own, List<RunningEpoch> possible) {}
+
+    /**
+     * A batch's frame has a session that is the query's alone. Any other may be written for any query that is in its function, since a
+     * pool's threads lack the query's properties, or keep stale ones.
+     */
+    static Found find() {
         SparkSession session = SparkSession.active();
+        var busy = new ArrayList<RunningEpoch>();
         try {
             for (StreamExecution query :
                     session.sharedState().activeStreamingQueries().values()) {
-                if (session.equals(query.sparkSessionForStream()) && query.lastExecution() != null) {
-                    return new RunningEpoch(
-                            query.id().toString(),
-                            Long.toString(query.lastExecution().currentBatchId()));
+                var execution = query.lastExecution();
+                if (execution == null) {
+                    continue;
+                }
+                var epoch = new RunningEpoch(query.id().toString(), Long.toString(execution.currentBatchId()));
+                if (session.equals(query.sparkSessionForStream())) {
+                    return new Found(epoch, List.of(epoch));
+                } else if (query.sink() instanceof ForeachBatchSink<?>
+                        && query.status().isTriggerActive()) {
+                    busy.add(epoch);
                 }
             }
         } catch (LinkageError anotherRelease) {
             LOG.warn("This release of Spark hides its queries, so the option once sees one only on its own thread");
         }
         SparkContext context = session.sparkContext();
-        return new RunningEpoch(
-                context.getLocalProperty("sql.streaming.queryId"), context.getLocalProperty("streaming.sql.batchId"));
+        String query = context.getLocalProperty("sql.streaming.queryId");
+        String number = context.getLocalProperty("streaming.sql.batchId");
+        RunningEpoch own = query == null || number == null ? null : new RunningEpoch(query, number);
+        return new Found(own, own != null && (busy.isEmpty() || busy.contains(own)) ? List.of(own) : busy);
     }
 
-    /** Null unless a number in the text, outside a date, ends in the epoch's. Any other text means the same rows in every query. */
-    @Nullable
-    String queryThatNumbers(String text) {
-        String undated = DATE.matcher(text).replaceAll(" ");
-        return number != null
-                        && Pattern.compile(number + "(?![0-9])")
-                                .matcher(undated)
-                                .find()
-                ? query
-                : null;
+    /** Whether a number in the text, outside a date, ends in the epoch's. */
+    boolean endsANumberIn(String text) {
+        return Pattern.compile(number + "(?![0-9])").matcher(undated(text)).find();
+    }
+
+    /** What the text would be in another epoch, for each place outside a date that has this one's digits. */
+    List<String> renumber(String text, long other) {
+        return Pattern.compile("(?=" + number + ")")
+                .matcher(undated(text))
+                .results()
+                .map(place ->
+                        text.substring(0, place.start()) + other + text.substring(place.start() + number.length()))
+                .toList();
+    }
+
+    private static String undated(String text) {
+        return DATE.matcher(text).replaceAll(date -> " ".repeat(date.group().length()));
     }
 }
