@@ -265,6 +265,21 @@ def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: Sec
         ask_worker(worker, "PUT", "/connectors/web/resume")
         assert ids_once_there("x") == ["0", "2", "x"]
 
+        secured.create("web.bare", "id long, n long")
+        kafka.ask("create", "bare", 1)
+        values = [{"id": 0, "n": None}, {"id": 1, "n": 1 << 40}, {"id": 2, "N": 1}, {"id": 3, "unwanted": 1}]
+        kafka.ask("send", "bare", [(0, json.dumps(value)) for value in values])
+        fields = [{"field": "id", "type": "int64"}, {"field": "n", "type": "int32", "optional": True, "default": 7}]
+        bare = {name: value for name, value in settings.items() if not name.startswith("transforms")} | {
+            "topics": "bare",
+            "tidewater.table": "web.bare",
+            "value.converter": "org.apache.kafka.connect.json.JsonConverter",
+            "value.converter.schema.content": json.dumps({"type": "struct", "fields": fields}),
+        }
+        ask_worker(worker, "PUT", "/connectors/bare/config", bare)
+        wait_until(lambda: 3 in client.scan("web.bare").to_arrow()["id"].to_pylist(), "JSON without envelopes")
+        assert client.scan("web.bare").to_arrow().sort_by("id").to_pylist() == [{"id": 0, "n": None}, {"id": 3, "n": 7}]
+
     def traces(connector: str) -> str:
         tasks = ask_worker(worker, "GET", f"/connectors/{connector}/status")["tasks"]
         return "".join(task.get("trace", "") for task in tasks)

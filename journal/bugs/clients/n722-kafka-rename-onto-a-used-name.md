@@ -1,4 +1,4 @@
-# N722, N723: Behind a rename, the Kafka sink turned a real 0 into null, or stopped a task that 0.3.0 ran
+# N722, N723, N791: Behind a rename, the Kafka sink turned a real 0 into null, or stopped a task that 0.3.0 ran
 
 **Found by** an independent model-run test of the fix of [N691](n691-kafka-transforms-put-defaults-in.md), on a real worker. No release has either.
 
@@ -12,3 +12,4 @@
 `aRenamedDefaultIsRefusedIfATransformMayHavePutItIn` now has a predicate, since a plain rename is stored rightly.
 
 **Since.** Another maker's transform could still move a field onto a used name unseen. The fix of [N721](n721-kafka-null-behind-timestampconverter.md) replaced this one and its tests, and covers that.
+So it does N791, which a later such test found: behind a predicate, this fix refused records that the rename had never touched.

@@ -1,6 +1,6 @@
-# N821: With `consumer.enable.auto.commit=true`, the Kafka sink lost rows in a kill
+# N821, N753: With `consumer.enable.auto.commit=true`, the Kafka sink lost rows in a kill
 
-**Found by** an independent model-run test of the connectors, by reading. It was then shown on a real broker and worker: 10 of 30 rows were missing.
+**Found by** an independent model-run test of the connectors, by reading. It was then shown on a real broker and worker: 10 of 30 rows were missing. Another such test showed it at the same time, as N753.
 
 **Cause.** The consumer commits what it has fetched, whether or not the sink has stored it. Such a commit has no metadata, so the next task takes it for an operator's skip.
 

@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
@@ -13,6 +14,7 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.apache.kafka.connect.storage.Converter;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,7 @@ final class ConnectInternals implements Host {
     }
 
     @Override
-    public boolean makeConverterExact(boolean wantsDefaults) {
+    public Optional<Conversion> makeConverterExact(boolean wantsDefaults) {
         Object plugin = follow(task, "valueConverterPlugin");
         Object holder = plugin == null ? task : plugin;
         Field field = holder == null ? null : find(holder.getClass(), plugin == null ? "valueConverter" : "instance");
@@ -65,15 +67,27 @@ final class ConnectInternals implements Host {
             if (field == null
                     || !(field.get(holder) instanceof Converter converter)
                     || !Boolean.TRUE.equals(follow(converter, "config", "schemasEnabled"))) {
-                return false;
+                return Optional.empty();
             }
             boolean keepsNulls = Boolean.FALSE.equals(follow(converter, "config", "replaceNullWithDefault"));
-            field.set(holder, new ExactConverter(converter, keepsNulls, wantsDefaults));
-            return true;
-        } catch (IllegalAccessException e) {
+            Object schema = follow(converter, "config", "schemaContent") instanceof byte[] content
+                    ? OriginalJson.schemaOf(content)
+                    : null;
+            Converter ofEnvelopes = schema == null ? converter : withoutSchema(converter);
+            field.set(holder, new ExactConverter(converter, schema, ofEnvelopes, keepsNulls, wantsDefaults));
+            return Optional.of(new Conversion(schema, true));
+        } catch (ReflectiveOperationException e) {
             LOG.warn("The sink may not stand before the converter, so it refuses a null that has a default", e);
-            return false;
+            return Optional.empty();
         }
+    }
+
+    private static Converter withoutSchema(Converter converter) throws ReflectiveOperationException {
+        var settings = ((AbstractConfig) Objects.requireNonNull(follow(converter, "config"))).originals();
+        settings.remove("schema.content");
+        Converter twin = converter.getClass().getConstructor().newInstance();
+        twin.configure(settings, false);
+        return twin;
     }
 
     /** It joins those that write dead letters and log them. */

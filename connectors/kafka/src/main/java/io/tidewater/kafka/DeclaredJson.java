@@ -5,6 +5,7 @@ import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.data.Decimal;
@@ -12,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks JSON against the schema that it comes with. Kafka's converter wraps and cuts numbers to their declared types, and reads a
- * value of another kind as zero, false or null.
+ * value of another kind as zero, false or null. It ignores a member that is not declared.
+ *
+ * @param mayLeaveOut whether the schema is the operator's, who may want only some members
  */
-final class DeclaredJson {
-    private DeclaredJson() {}
-
+record DeclaredJson(boolean mayLeaveOut) {
     /** Throws unless the value fits. */
-    static void check(@Nullable Object declared, @Nullable Object value) {
+    void check(@Nullable Object declared, @Nullable Object value) {
         if (!(declared instanceof Map<?, ?> schema) || value == null) {
             return;
         }
@@ -29,13 +30,14 @@ final class DeclaredJson {
         }
         if (value instanceof Map<?, ?> members && schema.get("fields") instanceof List<?> fields) {
             fields.forEach(field -> checkMember((Map<?, ?>) field, members));
+            requireDeclared(fields, members);
         } else if (value instanceof Map<?, ?> entries) {
             entries.values().forEach(inner -> check(schema.get("values"), inner));
         } else if (value instanceof List<?> elements) {
             var keys = new HashSet<@Nullable Object>();
             for (Object element : elements) {
                 if (type.equals("map") && element instanceof List<?> pair && pair.size() == 2) {
-                    if (!keys.add(pair.get(0))) {
+                    if (!keys.add(asKey(schema.get("keys"), pair.get(0)))) {
                         throw new BadRowException("a key appears twice in the map that the record's schema declares");
                     }
                     check(schema.get("keys"), pair.get(0));
@@ -47,13 +49,43 @@ final class DeclaredJson {
         }
     }
 
-    private static void checkMember(Map<?, ?> field, Map<?, ?> members) {
+    private void checkMember(Map<?, ?> field, Map<?, ?> members) {
         String name = String.valueOf(field.get("field"));
         try {
             check(field, members.get(name));
         } catch (BadRowException bad) {
             throw bad.within(name);
         }
+    }
+
+    private void requireDeclared(List<?> fields, Map<?, ?> members) {
+        var others = new LinkedHashMap<Object, @Nullable Object>(members);
+        fields.forEach(field -> others.remove(((Map<?, ?>) field).get("field")));
+        others.forEach((name, value) -> {
+            if (value != null && (!mayLeaveOut || isMisspelt(name.toString(), fields, members))) {
+                throw new BadRowException(
+                                "the record's schema declares no field of exactly this name, so its value would be lost")
+                        .within(name.toString());
+            }
+        });
+    }
+
+    private static boolean isMisspelt(String name, List<?> fields, Map<?, ?> members) {
+        return fields.stream()
+                .map(field -> String.valueOf(((Map<?, ?>) field).get("field")))
+                .anyMatch(declared -> declared.equalsIgnoreCase(name) && !members.containsKey(declared));
+    }
+
+    /** Different numbers may round to one key. */
+    private static @Nullable Object asKey(@Nullable Object declared, @Nullable Object key) {
+        if (declared instanceof Map<?, ?> schema && key instanceof JsonNumber number) {
+            return switch (String.valueOf(schema.get("type"))) {
+                case "float" -> (Object) (number.floatValue() + 0f);
+                case "double" -> (Object) (number.doubleValue() + 0.0);
+                default -> key;
+            };
+        }
+        return key;
     }
 
     private static boolean fits(String type, @Nullable Object logicalName, Object value) {

@@ -21,10 +21,18 @@ import org.jspecify.annotations.Nullable;
  * Stands before the worker's converter of JSON with a schema. That drops the sign of a zero, and it or any transform may replace a
  * null by its field's default. So such a record is spelt anew, with a schema that has no defaults left to put in.
  *
+ * @param sharedSchema is the one in the converter's settings, if any
+ * @param ofEnvelopes is like the converter, but takes each record's own schema
  * @param keepsNulls whether the converter itself gives null for a member that is left out or null, rather than its default
  * @param wantsDefaults whether the connector asks for defaults in place of nulls
  */
-record ExactConverter(Converter converter, boolean keepsNulls, boolean wantsDefaults) implements Converter {
+record ExactConverter(
+        Converter converter,
+        @Nullable Object sharedSchema,
+        Converter ofEnvelopes,
+        boolean keepsNulls,
+        boolean wantsDefaults)
+        implements Converter {
     private static final JsonFactory FACTORY = new JsonFactory();
 
     /** The converter goes by way of a decimal, whose zero has no sign. This one rounds to a zero that has. */
@@ -37,7 +45,8 @@ record ExactConverter(Converter converter, boolean keepsNulls, boolean wantsDefa
             return plain;
         }
         String text = new String(bytes, StandardCharsets.ISO_8859_1);
-        Map<?, ?> envelope = text.contains("\"default\"") || text.contains("-0") ? envelopeOf(bytes) : null;
+        Map<?, ?> envelope =
+                sharedSchema != null || text.contains("\"default\"") || text.contains("-0") ? envelopeOf(bytes) : null;
         if (envelope == null) {
             return plain;
         }
@@ -50,7 +59,7 @@ record ExactConverter(Converter converter, boolean keepsNulls, boolean wantsDefa
         var exact = new LinkedHashMap<String, @Nullable Object>();
         exact.put("schema", wantsDefaults ? schema : withoutDefaults(schema));
         exact.put("payload", payload);
-        return converter.toConnectData(topic, bytesOf(exact));
+        return ofEnvelopes.toConnectData(topic, bytesOf(exact));
     }
 
     /** Whether the record needs this converter. */
@@ -60,9 +69,9 @@ record ExactConverter(Converter converter, boolean keepsNulls, boolean wantsDefa
         return spelling.differs;
     }
 
-    private static @Nullable Map<?, ?> envelopeOf(byte[] bytes) {
+    private @Nullable Map<?, ?> envelopeOf(byte[] bytes) {
         try {
-            return OriginalJson.envelopeOf(bytes);
+            return OriginalJson.envelopeOf(bytes, sharedSchema);
         } catch (BadRowException refusedOnArrival) {
             return null;
         }

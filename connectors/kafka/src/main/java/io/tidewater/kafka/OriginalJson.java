@@ -3,9 +3,11 @@ package io.tidewater.kafka;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnNames;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,35 +24,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Undoes what Kafka's converter does to JSON without a schema. It rounds fractions, wraps long integers, and reorders members. */
 final class OriginalJson {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    /** It must take all that the converter does, or such records would pass for another format. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS)
+            .build();
 
+    private final byte[] bytes;
     private final List<JsonNumber> numbers = new ArrayList<>();
     private @Nullable Map<Object, SortedSet<JsonNumber>> byForm;
     private @Nullable String repeated;
 
-    private OriginalJson() {}
+    private OriginalJson(byte[] bytes) {
+        this.bytes = bytes;
+    }
 
-    /**
-     * Gives the values as the record's bytes have them, if those are JSON.
-     *
-     * @param trustsConverter whether an {@link ExactConverter} has read the record, or the connector has chosen what becomes of nulls
-     */
-    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, boolean trustsConverter) {
+    /** Gives the values as the record's bytes have them, if those are JSON. */
+    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, Conversion conversion) {
         if (!(Originals.of(record).<Object>map(original -> original.value()).orElse(null) instanceof byte[] bytes)) {
             return values;
         }
         if (record.valueSchema() == null) {
-            var json = new OriginalJson();
+            var json = new OriginalJson(bytes);
             try {
-                return json.restoreMembers(values, json.readAll(bytes, false));
+                return json.restoreMembers(values, json.readAll(false));
             } catch (IOException anotherFormat) {
                 return values;
             }
         }
-        Map<?, ?> envelope = envelopeOf(bytes);
+        Map<?, ?> envelope = envelopeOf(bytes, conversion.schema());
         if (envelope != null) {
-            DeclaredJson.check(envelope.get("schema"), envelope.get("payload"));
-            if (!trustsConverter && ExactConverter.isNeededBy(envelope)) {
+            new DeclaredJson(conversion.schema() != null).check(envelope.get("schema"), envelope.get("payload"));
+            if (!conversion.isTrusted() && ExactConverter.isNeededBy(envelope)) {
                 throw new BadRowException("the converter may have changed a null or -0.0. In the connector, name"
                         + " value.converter, and set " + SinkSettings.REPLACE_NULL + " to false, and the same for each"
                         + " transform. To store defaults for nulls, set it to true");
@@ -60,19 +64,32 @@ final class OriginalJson {
     }
 
     /** Is null unless the bytes are JSON with a schema. */
-    static @Nullable Map<?, ?> envelopeOf(byte[] bytes) {
-        // Spares binary formats an exception for each record.
-        if (!new String(bytes, StandardCharsets.ISO_8859_1).contains("\"payload\"")) {
-            return null;
-        }
+    static @Nullable Map<?, ?> envelopeOf(byte[] bytes, @Nullable Object sharedSchema) {
         try {
-            return (Map<?, ?>) new OriginalJson().readAll(bytes, true);
+            if (sharedSchema != null) {
+                var envelope = new HashMap<String, @Nullable Object>(Map.of("schema", sharedSchema));
+                envelope.put("payload", new OriginalJson(bytes).readAll(false));
+                return envelope;
+            }
+            // Spares binary formats an exception for each record.
+            return new String(bytes, StandardCharsets.ISO_8859_1).contains("\"payload\"")
+                    ? (Map<?, ?>) new OriginalJson(bytes).readAll(true)
+                    : null;
         } catch (IOException anotherFormat) {
             return null;
         }
     }
 
-    private @Nullable Object readAll(byte[] bytes, boolean onlyEnvelope) throws IOException {
+    /** For a schema that the converter has accepted. */
+    static @Nullable Object schemaOf(byte[] bytes) {
+        try (JsonParser parser = FACTORY.createParser(bytes)) {
+            return parser.nextToken() == null ? null : new OriginalJson(bytes).read(parser);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private @Nullable Object readAll(boolean onlyEnvelope) throws IOException {
         try (JsonParser parser = FACTORY.createParser(bytes)) {
             Object original = parser.nextToken() == null ? null : read(parser);
             Map<?, ?> object = original instanceof Map<?, ?> members ? members : null;
@@ -116,13 +133,27 @@ final class OriginalJson {
             }
             return elements;
         } else if (token.isNumeric()) {
-            var number = new JsonNumber(parser.getText(), parser.getNumberValue());
+            var number = new JsonNumber(spellingOf(parser), parser.getNumberValue());
             numbers.add(number);
             return number;
         } else if (token.isBoolean()) {
             return parser.getBooleanValue();
         }
         return token == JsonToken.VALUE_NULL ? null : parser.getText();
+    }
+
+    /** The parser leaves out leading zeros, which a string column keeps. */
+    private String spellingOf(JsonParser parser) throws IOException {
+        String text = parser.getText();
+        int sign = text.startsWith("-") ? 1 : 0;
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        int end = start + sign;
+        while (start >= 0 && end + 1 < bytes.length && bytes[end] == '0' && Character.isDigit(bytes[end + 1])) {
+            end++;
+        }
+        return end == start + sign
+                ? text
+                : text.substring(0, sign) + "0".repeat(end - start - sign) + text.substring(sign);
     }
 
     private Map<?, ?> restoreMembers(Map<?, ?> values, @Nullable Object original) {

@@ -7,9 +7,9 @@ import org.apache.kafka.connect.sink.SinkRecord;
 /** A record, with its value as the client takes it. */
 record Row(SinkRecord record, Map<String, ?> values) {
     @SuppressWarnings("unchecked") // The client reads any other key as its text.
-    static Row of(SinkRecord record, boolean trustsConverter) {
+    static Row of(SinkRecord record, Conversion conversion) {
         if (ConnectTypes.valueOf(record.valueSchema(), record.value()) instanceof Map<?, ?> values) {
-            return new Row(record, (Map<String, ?>) OriginalJson.restore(record, values, trustsConverter));
+            return new Row(record, (Map<String, ?>) OriginalJson.restore(record, values, conversion));
         }
         throw new BadRowException("a row needs a struct or a JSON object, and value.converter gave a "
                 + record.value().getClass().getSimpleName());

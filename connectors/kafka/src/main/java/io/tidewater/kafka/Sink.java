@@ -56,7 +56,7 @@ final class Sink implements AutoCloseable {
     private final LongSupplier nanos;
     private final long flushNanos;
     private final boolean checksCommits;
-    private final boolean trustsConverter;
+    private final Conversion conversion;
     private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
 
     /** Assigned partitions that have no feed yet. */
@@ -98,7 +98,8 @@ final class Sink implements AutoCloseable {
         earlierTopics = new EarlierTopics(client.async(), settings);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
         checksCommits = !settings.states(SinkSettings.ISOLATION);
-        trustsConverter = host.makeConverterExact(settings.wantsDefaults()) || settings.decidesOnNulls();
+        conversion = host.makeConverterExact(settings.wantsDefaults())
+                .orElseGet(() -> new Conversion(null, settings.decidesOnNulls()));
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
         host.onRefusal((partition, offset) -> {
@@ -314,7 +315,7 @@ final class Sink implements AutoCloseable {
                 continue;
             }
             try {
-                Row row = Row.of(record, trustsConverter);
+                Row row = Row.of(record, conversion);
                 TableName table = routing.tableOf(record.topic(), row.values());
                 if (!feed.wasSkipped(record, table)) {
                     rows.computeIfAbsent(table, first -> new ArrayList<>()).add(row);

@@ -154,12 +154,13 @@ class ExactConverterTest {
         @Override
         public void start(Map<String, String> unused) {
             assertThat(new ConnectInternals(context).makeConverterExact(wantsDefaults))
-                    .isTrue();
+                    .isPresent();
         }
 
         @Override
         public void put(Collection<SinkRecord> records) {
-            records.forEach(record -> rows.add(Row.of(record, true).values().toString()));
+            records.forEach(record ->
+                    rows.add(Row.of(record, new Conversion(null, true)).values().toString()));
         }
 
         @Override

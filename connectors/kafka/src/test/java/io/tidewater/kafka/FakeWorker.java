@@ -117,8 +117,8 @@ final class FakeWorker implements SinkTaskContext, Host {
     }
 
     @Override
-    public boolean makeConverterExact(boolean wantsDefaults) {
-        return !topic.hidesConverter;
+    public Optional<Conversion> makeConverterExact(boolean wantsDefaults) {
+        return topic.hidesConverter ? Optional.empty() : Optional.of(new Conversion(null, true));
     }
 
     @Override

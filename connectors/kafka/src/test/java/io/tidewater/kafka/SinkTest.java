@@ -477,6 +477,9 @@ class SinkTest {
             'type': 'bytes', 'optional': true                | 'aGk='     | [104, 105]
             'type': 'bytes', 'optional': true                | ''         | 1
             'type': 'map', 'keys': {'type': 'int8'}, 'values': {'type': 'int8'} | [[1, 1], [2, 1]] | [[1, 1], [1, 2]]
+            'type': 'map', 'keys': {'type': 'float'}, 'values': {'type': 'int8'} | [[0.1, 1], [0.2, 2]] | [[0.1, 1], [0.10000000001, 2]]
+            'type': 'struct', 'fields': [{'field': 'a', 'type': 'int8'}] | {'a': 1, 'b': null} | {'a': 1, 'b': 2}
+            'type': 'int32'                                  | 007        | 03000000000
             'type': 'boolean'                                | true       | 1
             'type': 'string', 'optional': true               | '1'        | 1
             'type': 'array', 'items': {'type': 'int8'}       | [127]      | [1, 128]
@@ -488,8 +491,20 @@ class SinkTest {
         assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
                 .singleElement()
                 .asString()
-                .contains("column \"v\"", "declares");
+                .containsPattern("column \"v(\\.b)?\".* declares");
         assertThat(ids(table)).isEqualTo(upTo(1));
+    }
+
+    @Test
+    void aNumberWithLeadingZerosKeepsItsDigitsAndItsRecordIsChecked() {
+        client.createTable(table, "id long, zip string, n decimal(38,0), d double");
+        client.gainColumns(table, true);
+        topic.writeJson("{\"id\": 00, \"zip\": 01067, \"n\": 18446744073709551615, \"d\":-00.5, \"hour\": 07}");
+        topic.writeJson("{\"id\": 01}\n{\"id\": 2}");
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).hasSize(1);
+        assertThat(client.scan(table).readAll().row(0).values())
+                .hasToString("[0, 01067, 18446744073709551615, -0.5, 7]");
     }
 
     @Test
@@ -741,7 +756,7 @@ class SinkTest {
                         .getBytes(StandardCharsets.UTF_8);
         var converter = new JsonConverter();
         converter.configure(Map.of(), false);
-        var exact = new ExactConverter(converter, false, false);
+        var exact = new ExactConverter(converter, null, converter, false, false);
         topic.write(exact.toConnectData("clicks", bytes).value(), bytes);
     }
 

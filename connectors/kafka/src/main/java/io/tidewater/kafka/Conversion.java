@@ -1,0 +1,11 @@
+package io.tidewater.kafka;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of the way in which JSON with a schema reaches the sink.
+ *
+ * @param schema is that of all records, if the converter's settings have it. They then come without an envelope
+ * @param isTrusted whether an {@link ExactConverter} reads them, or the connector has chosen what becomes of nulls
+ */
+record Conversion(@Nullable Object schema, boolean isTrusted) {}
