@@ -23,10 +23,14 @@ record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reach
         return new Bookmark(topicId, Place.at(offset), new Ledger(origin, offset), Cursor.NONE);
     }
 
+    /** Whether an operator has chosen the offset, or a mirror has brought it from a cluster where ids differ rightly. */
+    static boolean isForeign(OffsetAndMetadata commit, String clusterId) {
+        return !commit.metadata().startsWith(prefix(clusterId));
+    }
+
     static Bookmark of(OffsetAndMetadata commit, String clusterId, Uuid topicId) {
         String[] words = commit.metadata().split(" ", -1);
-        if (!words[0].startsWith(prefix(clusterId))) {
-            // An operator has chosen the offset, or a mirror has brought it from a cluster where ids differ rightly.
+        if (isForeign(commit, clusterId)) {
             return at(topicId, words[0].startsWith(SIGN) ? Origin.MIRROR : Origin.CHOSEN, commit.offset());
         }
         if (!words[0].equals(prefix(clusterId) + topicId)) {

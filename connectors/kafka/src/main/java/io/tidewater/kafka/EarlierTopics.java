@@ -5,6 +5,8 @@ import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.client.AsyncTidewater;
+import io.tidewater.client.stream.StreamOptions;
+import io.tidewater.client.stream.StreamWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Kafka forgets a topic that is deleted, and knows nothing of one that it mirrors. Only the names of the tables' streams tell of them. */
 final class EarlierTopics {
     private static final int TABLES_AT_ONCE = 32;
+
+    /** A cursor that is before every record, followed by an offset. */
+    private static final String START = Cursor.NONE + " " + Gaps.NOTE;
 
     private record Topic(String name, String id) {}
 
@@ -35,6 +40,34 @@ final class EarlierTopics {
 
     String streamOf(TopicPartition partition, @Nullable Uuid topicId) {
         return prefix + partition.topic() + "-" + partition.partition() + ":" + topicId;
+    }
+
+    /**
+     * A reset erases an offset that was set or mirrored, and a mirror then looks like a topic that was made again. So a stream that has
+     * had no record notes that offset, if its table has records of an earlier topic.
+     */
+    CompletableFuture<?> noteStart(TopicPartition partition, Uuid topicId, long offset) {
+        if (routing.goesByValue()) {
+            return Futures.done();
+        }
+        TableName table = routing.tableOf(partition.topic(), Map.of());
+        return findIn(table, partition.topic(), topicId)
+                .thenCompose(holder -> holder.isEmpty()
+                        ? Futures.done()
+                        : client.streams()
+                                .open(table, streamOf(partition, topicId), StreamOptions.defaults())
+                                .thenCompose(writer -> noteStart(writer, offset)));
+    }
+
+    private static CompletableFuture<Void> noteStart(StreamWriter writer, long offset) {
+        CompletableFuture<?> saved =
+                Cursor.parse(writer.cursor()).equals(Cursor.NONE) ? writer.saveCursor(START + offset) : Futures.done();
+        return saved.thenRun(writer::abandon);
+    }
+
+    /** Is 0 if the cursor {@linkplain #noteStart notes} none. */
+    static long startIn(@Nullable String cursor) {
+        return cursor != null && cursor.startsWith(START) ? Long.parseLong(cursor.substring(START.length())) : 0;
     }
 
     /** Gives the table if it has records of another topic of this name. */

@@ -15,6 +15,9 @@ final class Gaps {
     /** Every batch carries them all. */
     static final int MOST = 200;
 
+    /** Begins a word that is no gap. */
+    static final String NOTE = "^";
+
     private static final String INCOMPLETE = "...";
 
     private final NavigableMap<Long, Long> ends = new TreeMap<>();
@@ -26,7 +29,7 @@ final class Gaps {
         for (int i = 1; i < words.length; i++) {
             if (words[i].equals(INCOMPLETE)) {
                 gaps.incomplete = true;
-            } else if (!words[i].startsWith(Stamp.SIGN)) {
+            } else if (!words[i].startsWith(Stamp.SIGN) && !words[i].startsWith(NOTE)) {
                 String[] parts = words[i].split("[+]", 2);
                 long from = Long.parseLong(parts[0]);
                 gaps.ends.put(from, from + Long.parseLong(parts[1]));

@@ -201,7 +201,15 @@ final class PartitionFeed {
      */
     private CompletableFuture<Opened> lookForEarlierTopics(StreamWriter writer) {
         TableName table = writer.table().name();
-        if (writer.cursor() != null || ledger.start() == 0 || ledger.origin() == Ledger.Origin.MIRROR) {
+        long chosen = EarlierTopics.startIn(writer.cursor());
+        if (chosen > 0 && ledger.start() == 0) {
+            throw new ConnectException(table + " has records of an earlier topic called " + partition.topic()
+                    + ", and " + partition + " was once set to begin at " + chosen + ", as on a mirror. Set its offset"
+                    + " to " + chosen + " to leave out the records before that, or to 0 to store them");
+        }
+        if (!Cursor.parse(writer.cursor()).equals(Cursor.NONE)
+                || ledger.start() == 0
+                || ledger.origin() == Ledger.Origin.MIRROR) {
             long mirroredBefore = ledger.origin() == Ledger.Origin.MIRROR ? ledger.start() : 0;
             return CompletableFuture.completedFuture(new Opened(writer, mirroredBefore));
         } else if (ledger.origin() != Ledger.Origin.END) {

@@ -134,6 +134,9 @@ final class Sink implements AutoCloseable {
         boolean madeAgain =
                 !firstIds.computeIfAbsent(partition.topic(), topic -> topicId).equals(topicId);
         if (commit != null) {
+            if (Bookmark.isForeign(commit, topics.clusterId())) {
+                noteStart(partition, topicId, commit.offset());
+            }
             return Bookmark.of(commit, topics.clusterId(), topicId);
         }
         if (madeAgain || destination.settings().startsAtEarliest()) {
@@ -148,6 +151,15 @@ final class Sink implements AutoCloseable {
         }
         earlierTopics.forget();
         return Bookmark.at(topicId, Ledger.Origin.END, position);
+    }
+
+    /** A table that refuses this is left to refuse its first record. */
+    private void noteStart(TopicPartition partition, Uuid topicId, long offset) {
+        try {
+            Waits.await(earlierTopics.noteStart(partition, topicId, offset), "Tidewater");
+        } catch (TidewaterException e) {
+            LOG.warn("The table of {} has not noted that it starts at {}: {}", partition, offset, e.getMessage());
+        }
     }
 
     /** In a rebalance, Connect can also drop fetched records of the partitions that stay. So those begin anew too. */

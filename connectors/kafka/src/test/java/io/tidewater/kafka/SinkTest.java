@@ -675,23 +675,43 @@ class SinkTest {
         assertThat(ids(table)).isEqualTo(upTo(8));
     }
 
-    @Test
-    @ExpectedToFail(value = "N693: it looks like a topic made again", withExceptions = MultipleFailuresError.class)
-    void aResetDoublesNothingOnAMirrorThatHasHadNoNewRecord() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        topic.makeAgain();
-        topic.cluster = "second";
-        topic.writeIds(0, 5);
-        topic.setOffset(5);
-        worker().catchUp();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aResetOnAMirrorThatHasHadNoNewRecordStopsEveryTaskUntilTheOffsetIsSet(int answer) {
+        moveToAMirrorAndReset();
+        assertThatEveryTaskStops("as on a mirror");
 
+        topic.setOffset(answer);
+        worker().pollBefore(0).commit();
+        topic.write(Map.of("id", 5, "kind", "clicks"));
+        worker().catchUp();
         topic.resetOffset();
         worker().catchUp();
+
+        assertThat(ids(table)).containsAll(upTo(6)).hasSize(answer == 0 ? 11 : 6);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N693: the sink does not know the table yet", withExceptions = MultipleFailuresError.class)
+    void aResetOnAMirrorDoublesNothingInAQuietTableThatAFieldNames() {
+        moveToAMirrorAndReset(byKind);
+
+        var _ = catchThrowable(worker(byKind)::catchUp);
 
         List<Long> ids = ids(table);
         assertThat(ids).containsAll(upTo(5));
         assertSoftly(fault -> fault.assertThat(ids).doesNotHaveDuplicates());
+    }
+
+    private void moveToAMirrorAndReset(String... settings) {
+        upTo(5).forEach(id -> topic.write(Map.of("id", id, "kind", "clicks")));
+        worker(settings).catchUp();
+        topic.makeAgain();
+        topic.cluster = "second";
+        upTo(5).forEach(id -> topic.write(Map.of("id", id, "kind", "clicks")));
+        topic.setOffset(5);
+        worker(settings).catchUp();
+        topic.resetOffset();
     }
 
     @Test
