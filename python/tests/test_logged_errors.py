@@ -96,7 +96,7 @@ def in_thread(call, *arguments):
 def handle():
     with contextlib.suppress(tidewater.TidewaterError): stream.flush()
 def reopen():
-    tidewater.stream(TABLE, "job")
+    tidewater.stream(TABLE, "job").cursor
 """
 
 
@@ -141,6 +141,8 @@ def share(): stream.append([dict(id=9)]).result()
     [
         ("in_thread(work)", 1),
         ("in_thread(work); os._exit(0)", 1),
+        # The next piece of work opens the stream too, and knows nothing of the loss.
+        ("in_thread(work)\nwith tidewater.stream(TABLE, 'job') as next_piece: next_piece.append([dict(id=1)])", 1),
         ("asyncio.run(unawaited())", 1),
         ("pool.submit(work)", 1),
         ("for _ in range(200): pool.submit(share)", 1),
@@ -201,6 +203,9 @@ def close_two():
     with tidewater.connect() as tw:
         streams = [tw.stream(TABLE, name) for name in "abab"]
         for fenced in streams[:2]: fenced.append([dict(id=9)])
+def keep():
+    try: work()
+    except tidewater.TidewaterError as error: kept.append(error)
 def log_and_raise():
     try: work()
     except tidewater.TidewaterError:
@@ -236,6 +241,8 @@ def log_and_raise():
         ("with_callback(lambda done: catch(done.result))", 0),
         ("with_callback(lambda done: done.result())", 1),
         ("pool.submit(log_and_raise)", 1),
+        ("in_thread(keep); gc.freeze()", 0),
+        ("kept.append(pool.submit(work)); pool.shutdown(); gc.freeze()", 1),
         ("all = [pool.submit(share) for _ in range(200)]; pool.shutdown(); catch(all[50].result)", 0),
         ("assert pickle.loads(pickle.dumps(pool.submit(work).exception())).code == 'stream_fenced'", 0),
     ],

@@ -48,7 +48,6 @@ class RaisedInWorkers:
     def __init__(self, namesakes: Namesakes, number: int) -> None:
         self._namesakes = namesakes
         self._number = number
-        self._opened = namesakes.opened
         self.unjudged = self.caught = 0
         self.read = self.dropped = self.any_judged = False
 
@@ -57,8 +56,8 @@ class RaisedInWorkers:
             error._watcher = _Fate(self)
 
     def is_heard(self) -> bool:
-        """Whether the job is known to have caught one, or read one, or gone on with a later writer."""
-        if self.read or self._namesakes.opened > self._opened or self._namesakes.resumed > self._number:
+        """Whether the job is known to have caught one, or read one, or asked a later writer where to resume."""
+        if self.read or self._namesakes.resumed > self._number:
             return True
         return self.any_judged and not self.unjudged and (self.caught > 0 or not self.dropped)
 
@@ -122,6 +121,7 @@ def _is_pythons_report(frame: FrameType) -> bool:
 
 def judge_living_errors() -> None:
     """For the exit. Only the collector knows the futures of asyncio's that an error has reached."""
+    gc.unfreeze()
     for each in gc.get_objects():
         if issubclass(type(each), TidewaterError) and each._watcher is not None:
             each._watcher.judge(each)
