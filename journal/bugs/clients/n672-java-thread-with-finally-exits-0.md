@@ -6,6 +6,6 @@
 
 **Fix.** If a writer's failure ends a thread, nothing that the writer threw on that thread counts.
 
-**Test.** `EndedThreadsTest.soIsOneThatAFinallyBlockReplaces`. The finder's script showed the fault first.
+**Test.** `EndedThreadsTest.soIsOneThatAFinallyBlockReplaces`. The finder's script showed the fault first, and the test fails with the fix undone.
 
 **The common pool.** Its threads ignore a handler of their own. There the client sets the JVM's default handler instead, if there is none. That case of `itFailsTheJvmToo` failed first.

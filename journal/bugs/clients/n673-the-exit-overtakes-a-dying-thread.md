@@ -6,6 +6,7 @@
 
 **Fix.** The hook first waits for the threads at which a failure was thrown, for a second in all.
 
-**Test.** Only the finder's script, which runs the job 20 times. A test of this race would depend on timing.
+**Test.** The case "late daemon" of `EndedThreadsTest.itFailsTheJvmToo`, which fails with the fix undone. Its thread calls its handler only once the hook waits for it.
+It holds its own monitor meanwhile, which `join` needs, so the hook's second cannot run out.
 
 **Cost.** The exit takes a second longer if such a thread still lives.

@@ -10,9 +10,13 @@
 
 **Cost.** That handler stays for the life of the JVM. It prints as the JVM would.
 
-**Left.** If several workers get the failure and only one error is passed on, as in a parallel stream, the others count as heard.
-Taking back every thread's was judged and not tried: it would fail a job that did catch the error, and miss a worker that fails later.
+**Parallel streams.** One passes on a single worker's error, and the others counted as heard. Taking back every thread's would fail a job that did catch the error, and miss a worker that fails later.
+So once a failure has ended a thread, nothing that is thrown in a fork-join pool counts, before or afterwards. `whatAForkJoinPoolDiscardsIsNotHeard` failed first.
+A job that catches the failure in such a pool, while another thread dies of it, now exits with 1 unless it resumes or abandons the stream.
+
+**Left.** An error that another kind of worker leaves in the job's own future still counts as heard, since [that looks like catching it](k112-k113-losses-that-no-library-sees.md).
 `aFailureOfTwoWorkersIsReportedThoughOneErrorIsDiscarded` is expected to fail.
 
 **N727.** The same test found that reopening the stream, as the changelog advised, still gives exit 1. That is meant, and the advice was short of `cursor()` or `nextOffset()`.
 A job that opens the stream for each piece of work reopens it without resending anything, and would exit with 0 without the dead worker's rows.
+Python, which took any reopening, [did just that](n833-any-reopening-excused-a-python-worker.md). So this is no open bug, and `openingTheStreamAgainIsNotResumingIt` holds the rule.

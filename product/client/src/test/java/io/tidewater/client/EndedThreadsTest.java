@@ -9,11 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Reply;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,16 +80,43 @@ class EndedThreadsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"thread", "common pool", "reader of a future"})
+    @ValueSource(strings = {"thread", "common pool", "reader of a future", "late daemon"})
     void itFailsTheJvmToo(String worker) throws Exception {
         assertThat(run(Job.class, worker))
                 .contains("Exception in thread", "may not be stored")
                 .endsWith("exit 1");
     }
 
-    /** As a parallel stream does, which passes on one error of many. */
+    /** A job that opens the stream for each piece of work has not learnt what the last one lost. */
     @Test
-    @ExpectedToFail(value = "N726: the other worker's error counts as heard", withExceptions = AssertionError.class)
+    void openingTheStreamAgainIsNotResumingIt() throws Exception {
+        inThread(this::work);
+        client.stream("web.clicks", "job");
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    /** A parallel stream passes on one error of many, and does not wait for the others. */
+    @Test
+    void whatAForkJoinPoolDiscardsIsNotHeard() throws Exception {
+        inPool(this::work);
+        inThread(writer::flush);
+        inPool(writer::flush);
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @Test
+    void butItsTasksMayCatchAFailureThatEndsNoThread() {
+        inPool(() -> assertThatThrownBy(this::work));
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N726: an error in the job's own future counts as heard",
+            withExceptions = AssertionError.class)
     void aFailureOfTwoWorkersIsReportedThoughOneErrorIsDiscarded() throws Exception {
         inThread(() -> {
             workApart().exceptionally(discarded -> null).join();
@@ -117,6 +147,21 @@ class EndedThreadsTest {
         thread.join();
     }
 
+    /** Joining the task might run it on this thread. */
+    private static void inPool(Runnable task) {
+        var pool = new ForkJoinPool(1);
+        var done = new CompletableFuture<Void>();
+        pool.submit(() -> {
+            try {
+                task.run();
+            } finally {
+                done.complete(null);
+            }
+        });
+        done.join();
+        pool.shutdown();
+    }
+
     static final class Job {
         private Job() {}
 
@@ -131,12 +176,37 @@ class EndedThreadsTest {
                 return;
             }
             var begun = new CountDownLatch(1);
+            if (arguments[0].equals("late daemon")) {
+                var daemon = new Thread(() -> dieOnceAwaited(job, begun));
+                daemon.setDaemon(true);
+                daemon.start();
+                begun.await();
+                return;
+            }
             ForkJoinPool.commonPool().execute(() -> {
                 begun.countDown();
                 job.work();
             });
             begun.await();
             ForkJoinPool.commonPool().awaitQuiescence(100, TimeUnit.SECONDS);
+        }
+
+        /** Calls its handler as the JVM would, once the exit waits for it. Its monitor keeps that wait from timing out. */
+        private static void dieOnceAwaited(EndedThreadsTest job, CountDownLatch countedAsDone) {
+            Thread self = Thread.currentThread();
+            try {
+                job.work();
+            } catch (RuntimeException thrown) {
+                synchronized (self) {
+                    countedAsDone.countDown();
+                    while (Stream.of(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                            .noneMatch(other -> other.getThreadName().equals("tidewater-exit")
+                                    && other.getLockOwnerId() == self.getId())) {
+                        LockSupport.parkNanos(10_000_000);
+                    }
+                    self.getUncaughtExceptionHandler().uncaughtException(self, thrown);
+                }
+            }
         }
     }
 }

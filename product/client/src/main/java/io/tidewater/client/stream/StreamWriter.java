@@ -12,11 +12,13 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -64,6 +66,8 @@ public final class StreamWriter {
     private long tellings;
 
     private final Map<Thread, Integer> tellingsOn = new WeakHashMap<>();
+
+    private boolean hasEndedAThread;
 
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
@@ -361,7 +365,7 @@ public final class StreamWriter {
     synchronized void noteReported(Throwable thrown) {
         if (writers.isTooLateToQueue()) {
             ExitHook.failIfUncaught();
-        } else if (!writers.inCallback()) {
+        } else if (!writers.inCallback() && !(hasEndedAThread && mayDiscardErrors(Thread.currentThread()))) {
             tellings++;
             Thread told = Thread.currentThread();
             tellingsOn.merge(told, 1, Integer::sum);
@@ -380,13 +384,22 @@ public final class StreamWriter {
      * counts, since a {@code close} in a {@code finally} discards the error before it.
      */
     private synchronized void noteEndedThread(@Nullable TidewaterException loss, Thread first) {
-        int told = tellingsOn.getOrDefault(first, 0);
-        tellingsOn.remove(first);
-        told += tellingsOn.getOrDefault(Thread.currentThread(), 0);
-        tellingsOn.remove(Thread.currentThread());
+        hasEndedAThread = true;
+        int told = 0;
+        for (Thread thread : new ArrayList<>(tellingsOn.keySet())) {
+            if (thread.equals(first) || thread.equals(Thread.currentThread()) || mayDiscardErrors(thread)) {
+                told += tellingsOn.getOrDefault(thread, 0);
+                tellingsOn.remove(thread);
+            }
+        }
         if (!turn.isPassed()) {
             noteSwallowed(loss, told);
         }
+    }
+
+    /** A parallel stream passes on only one of its workers' errors. */
+    private static boolean mayDiscardErrors(Thread thread) {
+        return thread instanceof ForkJoinWorkerThread;
     }
 
     private synchronized void noteSwallowed(@Nullable TidewaterException loss, int counted) {
