@@ -13,10 +13,5 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | upgrade | In one rolling upgrade two replacements got `schema_conflict` and two repeats 410, probably from nodes of 0.3 | seen once |
 | replacing | After a float is widened, `rows_replaced` gives a filter that no longer passes the rows that it replaced | read |
 | replacing | After a rename and a new column of the old name, an open holder's replacement is told to try again, which cannot help | seen |
-| clients | A job that saw its error exits with 1 after asyncio's `set_exception_handler`, `gc.freeze()` or Java's `afterExecute` | seen once each |
-| loads | Spark's default CSV doubles a backslash, which loads as two. `Series.to_json()` gains the columns "0" and "1" | seen once |
-| loads | `--replace` passes a file of no bytes whose name does not end as Arrow's or Parquet's | seen once |
 | memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
-| clients | Python may count any reopening of a stream as having heard its failure, which Java does not | read |
 | posts | One wrong `Date` that is far behind gets a node's posts refused until the next. `WaryClock` could date them instead | read |
-| loads | A file with tabs whose one column's name has two commas is still split at the commas | seen |
