@@ -20,3 +20,5 @@ Any subset of n records may have been refused, so the note needs n bits, and it 
 | Judge each record again by the schema of its day | A changed transform makes stored records look refused, and they are stored twice |
 | Read the dead-letter topic | It is optional, and also holds records that were stored later |
 | Fail the reset | It brings no row back, and keeps the other tables from being refilled |
+| Join the nearest gaps when a cursor is full | A reset would store the records between them twice |
+| Stop the task at the 201st gap | It would stop every connector that tolerates errors, sooner or later |

@@ -20,3 +20,4 @@ If such a table was restored, and Kafka no longer had its records, it looked lik
 
 **Left.** A table that was made again has no cursor to stamp, and Kafka may have deleted its earlier records. Then only the commit can tell it from a new table, and 4,096 characters cannot tell apart all sets of names.
 A filter of hashes would stop tasks at new tables by mistake. `aTableThatWasMadeAgainStopsTheTaskThoughTwoHundredOthersWereWrittenSince` is expected to fail.
+A note in the table cannot help, since it goes with the table. A note in another table would need a table of the sink's own, and the right to make one. No code was tried.

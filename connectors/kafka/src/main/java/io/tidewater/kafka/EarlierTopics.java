@@ -42,15 +42,22 @@ final class EarlierTopics {
         return prefix + partition.topic() + "-" + partition.partition() + ":" + topicId;
     }
 
+    /** Gives the stream's cursor, without fencing its writer. */
+    CompletableFuture<Cursor> fetchCursor(TableName table, TopicPartition partition, Uuid topicId) {
+        return client.streams()
+                .list(table)
+                .thenApply(streams -> streams.stream()
+                        .filter(stream -> stream.name().equals(streamOf(partition, topicId)))
+                        .map(stream -> Cursor.parse(stream.cursor()))
+                        .findAny()
+                        .orElse(Cursor.NONE));
+    }
+
     /**
      * A reset erases an offset that was set or mirrored, and a mirror then looks like a topic that was made again. So a stream that has
      * had no record notes that offset, if its table has records of an earlier topic.
      */
-    CompletableFuture<?> noteStart(TopicPartition partition, Uuid topicId, long offset) {
-        if (routing.goesByValue()) {
-            return Futures.done();
-        }
-        TableName table = routing.tableOf(partition.topic(), Map.of());
+    CompletableFuture<?> noteStart(TableName table, TopicPartition partition, Uuid topicId, long offset) {
         return findIn(table, partition.topic(), topicId)
                 .thenCompose(holder -> holder.isEmpty()
                         ? Futures.done()

@@ -116,6 +116,13 @@ final class Ledger {
         }
     }
 
+    /** Notes a cursor that the start has left behind, so that a later loss does not pass for part of the skip. */
+    void noteAtStart(TableName table, long offset) {
+        if (offset <= start) {
+            offsets.put(keyOf(table), offset);
+        }
+    }
+
     /** Whether each of the table's records from this offset on is still to come. */
     boolean isYetToOffer(TableName table, long offset) {
         return origin == Origin.CHOSEN && start <= offset && !lists(table) && Math.max(unlisted, expired) == 0;

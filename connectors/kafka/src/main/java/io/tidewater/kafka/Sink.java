@@ -134,10 +134,11 @@ final class Sink implements AutoCloseable {
         boolean madeAgain =
                 !firstIds.computeIfAbsent(partition.topic(), topic -> topicId).equals(topicId);
         if (commit != null) {
-            if (Bookmark.isForeign(commit, topics.clusterId())) {
-                noteStart(partition, topicId, commit.offset());
+            Bookmark start = Bookmark.of(commit, topics.clusterId(), topicId);
+            if (Bookmark.isForeign(commit, topics.clusterId()) && !routing.goesByValue()) {
+                meetTable(partition, topicId, start.ledger());
             }
-            return Bookmark.of(commit, topics.clusterId(), topicId);
+            return start;
         }
         if (madeAgain || destination.settings().startsAtEarliest()) {
             return Bookmark.startOf(topicId);
@@ -153,12 +154,21 @@ final class Sink implements AutoCloseable {
         return Bookmark.at(topicId, Ledger.Origin.END, position);
     }
 
-    /** A table that refuses this is left to refuse its first record. */
-    private void noteStart(TopicPartition partition, Uuid topicId, long offset) {
+    /**
+     * An offset that was set or mirrored knows nothing of the table, which may be restored or reset before its next record. A table
+     * that refuses this is left to refuse that record.
+     */
+    private void meetTable(TopicPartition partition, Uuid topicId, Ledger ledger) {
         try {
-            Waits.await(earlierTopics.noteStart(partition, topicId, offset), "Tidewater");
+            TableName table = routing.tableOf(partition.topic(), Map.of());
+            Cursor cursor = Waits.await(earlierTopics.fetchCursor(table, partition, topicId), "Tidewater");
+            if (cursor.equals(Cursor.NONE)) {
+                Waits.await(earlierTopics.noteStart(table, partition, topicId, ledger.start()), "Tidewater");
+            } else {
+                ledger.noteAtStart(table, cursor.offset());
+            }
         } catch (TidewaterException e) {
-            LOG.warn("The table of {} has not noted that it starts at {}: {}", partition, offset, e.getMessage());
+            LOG.warn("The table of {} cannot be read yet: {}", partition, e.getMessage());
         }
     }
 

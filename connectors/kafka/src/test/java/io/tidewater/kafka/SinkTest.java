@@ -421,6 +421,28 @@ class SinkTest {
                 fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 0", "3, 3"})
+    void aRestoreAfterATaskHasRunFromASetOffsetStopsEveryTaskUntilItIsSetAgain(int set, int answer) {
+        topic.writeIds(0, 1);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.writeIds(1, 2);
+        worker().catchUp();
+        topic.writeIds(2, set);
+        topic.setOffset(set);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(set, 4);
+        assertThatEveryTaskStops("set this one to " + set);
+
+        topic.setOffset(answer);
+        worker().pollBefore(0).commit();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(answer == 0 ? upTo(4) : List.of(0L, 3L));
+    }
+
     @Test
     void aGapWhoseOffsetAnUncleanElectionReusesDoublesNothing() {
         topic.writeIds(0, 1);
