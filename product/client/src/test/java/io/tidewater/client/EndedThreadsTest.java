@@ -87,6 +87,16 @@ class EndedThreadsTest {
                 .endsWith("exit 1");
     }
 
+    /** A future may have passed the error to any thread, which may still be dying. */
+    @Test
+    void theExitLingersThoughTheWorkerHasGone() throws Exception {
+        String said = run(Job.class, "catcher");
+
+        assertThat(said).endsWith("exit 0");
+        long ended = Long.parseLong(said.replaceAll("(?s).*ended at (\\d+).*", "$1"));
+        assertThat(System.currentTimeMillis() - ended).isGreaterThan(900);
+    }
+
     /** A job that opens the stream for each piece of work has not learnt what the last one lost. */
     @Test
     void openingTheStreamAgainIsNotResumingIt() throws Exception {
@@ -173,6 +183,11 @@ class EndedThreadsTest {
             }
             if (arguments[0].equals("reader of a future")) {
                 inThread(() -> job.workApart().join());
+                return;
+            }
+            if (arguments[0].equals("catcher")) {
+                inThread(() -> assertThatThrownBy(job::work));
+                System.out.println("ended at " + System.currentTimeMillis());
                 return;
             }
             var begun = new CountDownLatch(1);

@@ -44,6 +44,8 @@ final class Stages {
 
     private static final long MOST_MILLIS_FOR_THREADS = 1_000;
 
+    private static volatile boolean hasWatchedAThread;
+
     /** A writer's end was thrown at the application. */
     private record Telling(
             Runnable onSwallowed, Consumer<Throwable> onThrownAgain, Runnable onEndedThread, AtomicBoolean swallowed) {
@@ -129,6 +131,7 @@ final class Stages {
             return;
         }
         THREADS.add(current);
+        hasWatchedAThread = true;
         current.setUncaughtExceptionHandler(new Watching(usual));
         // The common pool's threads take no handler, and a future may pass the error to any thread.
         if (Thread.getDefaultUncaughtExceptionHandler() == null) {
@@ -161,6 +164,10 @@ final class Stages {
                 if (left > 0) {
                     thread.join(left);
                 }
+            }
+            if (hasWatchedAThread) {
+                // A future may have passed the error to a thread that is not among them.
+                Thread.sleep(Math.max(0, MOST_MILLIS_FOR_THREADS - (System.nanoTime() - began) / 1_000_000));
             }
         } catch (InterruptedException sooner) {
             Thread.currentThread().interrupt();
