@@ -15,6 +15,12 @@ pytestmark = pytest.mark.parametrize("dtype", [object, pandas.ArrowDtype(pa.stru
 USERS = pandas.Index([7, 8], name="user")
 
 
+@pytest.fixture(autouse=True, params=["pandas 3", "pandas 2"])
+def release(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if request.param == "pandas 2":
+        monkeypatch.delattr(pandas.Series, "__arrow_c_stream__", raising=False)
+
+
 def stored(tw: Client, columns: dict[str, str], dtype: Any, index: Any, *, gains: bool = False) -> Any:
     table = tw.create_table(f"series.t{uuid4().hex}", columns | {"clicks": "int64"}).name
     if gains:

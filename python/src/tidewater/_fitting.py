@@ -212,8 +212,8 @@ class Fitter:
         elif _frames.is_frame_of("pandas", rows):
             frame = _frames.with_named_index(rows)
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
-        elif hasattr(rows, "__arrow_c_stream__"):
-            table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+        elif _frames.exports_arrow(rows):
+            table = _frames.table_of(rows)
             parts, row_at = self._from_arrow(table, rejected, declared=True), lambda at: _row_of(table, at)
         elif hasattr(rows, "collect"):
             raise TypeError("append takes rows, not a query: collect() it first")
@@ -267,7 +267,7 @@ class Fitter:
         return items
 
     def _structs_with_levels(self, series: Any, levels: list[_Level]) -> pa.Table | list[Any]:
-        table = pa.table(series)
+        table = _frames.table_of(series)
         for level in levels:
             if not level.is_among(table.column_names):
                 if (column := self._from_series(level.name, level.values)) is None:

@@ -71,6 +71,35 @@ def is_frame_of(library: str, rows: Any) -> bool:
     return module is not None and isinstance(rows, module.DataFrame)
 
 
+def exports_arrow(rows: Any) -> bool:
+    """A pandas Series counts, though it does so itself only from pandas 3 on."""
+    pandas = if_imported("pandas")
+    return hasattr(rows, "__arrow_c_stream__") or (pandas is not None and isinstance(rows, pandas.Series))
+
+
+def table_of(rows: Any) -> pa.Table:
+    if not hasattr(rows, "__arrow_c_stream__"):
+        structs = pa.array(rows)
+        rows = structs if isinstance(structs, pa.ChunkedArray) else pa.chunked_array([structs])
+    return rows if isinstance(rows, pa.Table) else pa.table(rows)
+
+
+def to_polars(polars: Any, table: pa.Table) -> Any:
+    """Polars has lists for maps, and its older releases make an empty one of a null map."""
+    if any(holds(arrow, pa.types.is_map) for arrow in table.schema.types):
+        probe = pa.table({"map": pa.array([None], pa.map_(pa.string(), pa.string()))})
+        if not polars.DataFrame(probe)["map"].null_count():
+            table = table.cast(pa.schema(map(_with_lists_for_maps, table.schema)))
+    return polars.DataFrame(table)
+
+
+def _with_lists_for_maps(field: pa.Field) -> pa.Field:
+    if not holds(field.type, pa.types.is_map):
+        return field
+    inner = [_with_lists_for_maps(field.type.field(at)) for at in range(field.type.num_fields)]
+    return field.with_type(pa.struct(inner) if pa.types.is_struct(field.type) else pa.list_(inner[0]))
+
+
 def is_series_of_objects(rows: Any) -> bool:
     """Whether it is a pandas or Polars Series that holds Python's own objects."""
     pandas, polars = if_imported("pandas"), if_imported("polars")

@@ -14,6 +14,7 @@ import pyarrow as pa
 from ._batches import Batch, divide, encode, least_bytes, stream_of
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, OnRejected
+from ._frames import exports_arrow
 from ._gaining import WriterColumns
 from ._iterables import named_values
 from ._lookahead import Lookahead
@@ -137,7 +138,7 @@ class PartWriter:
 
         All is done in generators, since `map` or `groupby` would take a handler's StopIteration for an end.
         """
-        if hasattr(rows, "__arrow_c_stream__"):
+        if exports_arrow(rows):
             for piece in [rows] if _is_in_memory(rows) else _tables_of(rows):
                 yield self._fitter.fit(piece)
             return
@@ -167,7 +168,7 @@ class PartWriter:
 
 def _is_frame(item: Any) -> bool:
     """A pandas Series exports Arrow too, but one that is indexed by names is a row."""
-    return hasattr(item, "__arrow_c_stream__") and named_values(item) is None
+    return exports_arrow(item) and named_values(item) is None
 
 
 def _is_in_memory(rows: Any) -> bool:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 
 from ._errors import ErrorCode, TidewaterError
+from ._frames import to_polars
 from ._protocol import Message
 from ._readers import in_duckdb
 from ._scan import count_rows, read_rows
@@ -90,7 +91,8 @@ class Scan:
     def to_polars(self) -> "polars.DataFrame":
         import polars
 
-        return polars.DataFrame(self.to_arrow())
+        frame: polars.DataFrame = to_polars(polars, self.to_arrow())
+        return frame
 
     def to_duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyRelation":
         """A relation of this connection, or of DuckDB's default one.
