@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
@@ -15,6 +16,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Deletes and replacements on real nodes, from Java and over HTTP. */
 @ExtendWith(SharedCluster.Resolver.class)
@@ -138,6 +141,38 @@ class DeletesTest {
         assertThatThrownBy(() -> tidewater.count(before, since)).hasMessageContaining("where `a = 'b' or C = 1`.");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "equal | score = 0.1",
+                "listed | score in (0.1,'0.7' , 2)",
+                "ranged | score between 0.1 and 0.3",
+                "above | not score > 0.1 or score >= 0.7",
+                "inexact | score < 0.100000002"
+            })
+    void aFollowersFilterPassesTheReplacedRowsAfterAFloatIsWidened(String name, String filter) {
+        String table = "gone.widened_" + name;
+        tidewater.createTable(table, "score float");
+        String rows = Http.quoted("{'score': 0.1}\n{'score': 0.3}\n{'score': 0.7}\n{'score': 2}");
+        node.append(table, "site", rows);
+        String follower = table + "_copy";
+        tidewater.createTable(follower, "score float");
+        node.append(follower, "site", rows);
+        ScanRequest since =
+                ScanRequest.all().withSince(tidewater.checkpoint(table).position());
+        try (var out = tidewater.transaction(table, "job")) {
+            out.commit(null, List.of(), filter);
+        }
+        tidewater.widenColumn(table, "score", Type.DOUBLE);
+        tidewater.widenColumn(follower, "score", Type.DOUBLE);
+
+        Throwable told = catchThrowable(() -> tidewater.count(tidewater.checkpoint(table), since));
+        tidewater.delete(follower, String.valueOf(told.getMessage()).split("`", -1)[1]);
+
+        assertThat(node.count(follower)).isEqualTo(node.count(table));
+    }
+
     @Test
     void aReplacementOverHttpCanBeSentAgainAndRefusesRowsOutsideItsFilter() {
         node.createTable("gone.again");
@@ -167,10 +202,16 @@ class DeletesTest {
             tidewater.renameColumn("gone.renamed", "other", "id");
 
             assertThatThrownBy(() -> out.commit(null, List.of(), "id = 2"))
+                    .hasMessageContaining("Open the transaction again")
                     .extracting("code")
                     .isEqualTo(ErrorCode.SCHEMA_CONFLICT);
         }
         assertThat(node.count("gone.renamed")).isEqualTo(1);
+
+        try (var out = tidewater.transaction("gone.renamed", "job")) {
+            out.commit(null, List.of(), "id = 2");
+        }
+        assertThat(node.count("gone.renamed")).isZero();
     }
 
     @Test

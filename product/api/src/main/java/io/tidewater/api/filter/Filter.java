@@ -26,7 +26,12 @@ public sealed interface Filter {
      * marked, so that a new one of its name is not taken for it.
      */
     static String renamed(String text, Schema then, Schema now) {
-        return FilterParser.renamed(text, then, now);
+        return FilterParser.restated(text, then, now, false);
+    }
+
+    /** Like {@link #renamed}, and it passes the same earlier rows if a float has become a double, in which 0.1 is another number. */
+    static String restated(String text, Schema then, Schema now) {
+        return FilterParser.restated(text, then, now, true);
     }
 
     /** The rows that pass. The batch must hold the filter's {@link #fields}, which are found by id. */

@@ -11,7 +11,9 @@ import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a filter by recursive descent.
@@ -31,8 +33,13 @@ final class FilterParser {
 
     private final List<Mention> mentions = new ArrayList<>();
 
-    /** Where the text names a column. */
-    private record Mention(int start, int end, Field field) {}
+    /**
+     * Where the text names a column, or has a value of one.
+     *
+     * @param asDouble absent for a name. Otherwise the text that a double needs to mean what this value of a float does
+     */
+    record Mention(
+            int start, int end, Field field, @Nullable String asDouble) {}
 
     private FilterParser(Lexer lexer, Schema schema) {
         this.lexer = lexer;
@@ -50,29 +57,31 @@ final class FilterParser {
         return filter;
     }
 
-    static String renamed(String text, Schema then, Schema now) {
+    static String restated(String text, Schema then, Schema now, boolean valuesToo) {
         var parser = new FilterParser(new Lexer("filter", text), then);
         try {
             parser.or(0);
         } catch (TidewaterException cutShort) {
             // The text was cut short, and every name before the cut has been seen.
         }
-        var renamed = new StringBuilder(text);
+        var restated = new StringBuilder(text);
         Collections.reverse(parser.mentions);
         for (Mention mention : parser.mentions) {
+            Optional<Field> column = now.findField(mention.field.id());
             String old = mention.field.name();
-            String name = now.findField(mention.field.id()).map(Field::name).orElse(old + " (since dropped)");
-            if (!name.equals(old)) {
-                renamed.replace(
-                        mention.start,
-                        mention.start
-                                + text.substring(mention.start, mention.end)
-                                        .stripTrailing()
-                                        .length(),
-                        name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name));
+            String name = column.map(Field::name).orElse(old + " (since dropped)");
+            int end = mention.start
+                    + text.substring(mention.start, mention.end).stripTrailing().length();
+            if (mention.asDouble == null && !name.equals(old)) {
+                restated.replace(
+                        mention.start, end, name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name));
+            } else if (mention.asDouble != null
+                    && valuesToo
+                    && column.filter(same -> same.type().equals(Type.DOUBLE)).isPresent()) {
+                restated.replace(mention.start, end, mention.asDouble);
             }
         }
-        return renamed.toString();
+        return restated.toString();
     }
 
     private Filter or(int depth) {
@@ -112,7 +121,7 @@ final class FilterParser {
         String name = lexer.name("a column name");
         try {
             Field field = schema.field(name);
-            mentions.add(new Mention(start, lexer.position(), field));
+            mentions.add(new Mention(start, lexer.position(), field, null));
             return field;
         } catch (TidewaterException e) {
             throw lexer.errorAt(start, String.valueOf(e.getMessage()));
@@ -130,20 +139,20 @@ final class FilterParser {
         }
         String symbol = lexer.accept(OPERATOR);
         if (symbol != null) {
-            return new Literals(lexer, field).compare(operator(symbol));
+            return new Literals(lexer, field, mentions).compare(operator(symbol));
         }
         boolean negated = lexer.acceptKeyword("not");
         if (lexer.acceptKeyword("in")) {
-            return negateIf(negated, new Literals(lexer, field).in());
+            return negateIf(negated, new Literals(lexer, field, mentions).in());
         }
         if (lexer.acceptKeyword("between")) {
-            Filter low = new Literals(lexer, field).compare(Operator.GREATER_OR_EQUAL);
+            Filter low = new Literals(lexer, field, mentions).compare(Operator.GREATER_OR_EQUAL);
             expectKeyword("AND");
-            Filter high = new Literals(lexer, field).compare(Operator.LESS_OR_EQUAL);
+            Filter high = new Literals(lexer, field, mentions).compare(Operator.LESS_OR_EQUAL);
             return negateIf(negated, new Filter.And(List.of(low, high)));
         }
         if (!negated && field.type().equals(Type.BOOLEAN)) {
-            return new Literals(lexer, field).isTrue();
+            return new Literals(lexer, field, mentions).isTrue();
         }
         throw lexer.expected(negated ? "IN or BETWEEN" : "=, !=, <, <=, >, >=, IN, BETWEEN or IS NULL");
     }

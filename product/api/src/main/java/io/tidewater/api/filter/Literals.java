@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -28,8 +29,11 @@ final class Literals {
     private final Lexer lexer;
     private final Type type;
     private final ColumnBuilder values;
+    private final List<FilterParser.Mention> mentions;
 
-    Literals(Lexer lexer, Field field) {
+    /** @param mentions gains each value of a float that would be another number in a double */
+    Literals(Lexer lexer, Field field, List<FilterParser.Mention> mentions) {
+        this.mentions = mentions;
         this.lexer = lexer;
         this.type = field.type();
         this.values = new ColumnBuilder(field);
@@ -70,6 +74,7 @@ final class Literals {
     }
 
     private Object value(Operator operator) {
+        int start = lexer.position();
         if (lexer.acceptKeyword("null")) {
             throw new BadRowException("nothing compares with NULL: write IS NULL or IS NOT NULL");
         }
@@ -93,9 +98,16 @@ final class Literals {
             throw lexer.expected("a value of type " + type + " (text, dates and times go in 'single quotes')");
         }
         Object value = ValueText.parseLiteral(type, text);
-        return value instanceof Double near && Double.isFinite(near)
-                ? toFloating(new BigDecimal(text), near, operator)
-                : value;
+        if (!(value instanceof Double near && Double.isFinite(near))) {
+            return value;
+        }
+        var literal = new BigDecimal(text);
+        double meant = toFloating(literal, near, operator);
+        if (type.equals(Type.FLOAT) && Double.isFinite(meant) && meant != literal.doubleValue()) {
+            mentions.add(new FilterParser.Mention(
+                    start, lexer.position(), values.field(), NumberOutput.toString(meant, true)));
+        }
+        return meant;
     }
 
     /**

@@ -61,11 +61,10 @@ final class Replacer {
         return Futures.done()
                 .thenRun(() -> requireRight(home, call))
                 .thenCompose(_ -> context.resume(Futures.supplyAsync(
-                        () -> parse(where, table.schemas().get(namesOf(call, table)), table.schema()),
+                        () -> parse(where, table.schemas().get(namesOf(call, table)), table),
                         context.env().background())))
                 .thenCompose(filter -> {
                     var replacement = new TableChange.Replacement(where, namesOf(call, table), Removal.of(filter));
-                    replacement.removal().requireColumnsOf(table);
                     Supplier<CompletableFuture<Void>> swap = () -> Futures.done()
                             .thenRun(() -> requireRight(home, call))
                             .thenCompose(_ -> publisher.publish(home, commit, replacement));
@@ -79,10 +78,21 @@ final class Replacer {
     }
 
     /** The filter follows its columns through renames, as the holder's rows do. After any other change it is a conflict. */
-    private static Filter parse(String where, Schema then, Schema now) {
+    private static Filter parse(String where, Schema then, TableDefinition table) {
+        Schema now = table.schema();
         Filter meant = Filter.parse(where, then);
-        boolean follows = !then.equals(now) && meant.fields().stream().allMatch(column -> isAtMostRenamed(column, now));
-        return follows ? Filter.parse(Filter.renamed(where, then, now), now) : meant;
+        if (!then.equals(now) && meant.fields().stream().allMatch(column -> isAtMostRenamed(column, now))) {
+            return Filter.parse(Filter.renamed(where, then, now), now);
+        }
+        for (Field column : meant.fields()) {
+            if (!now.fields().contains(column)) {
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "column \"%s\" of %s has changed since this holder read the table, so nothing was replaced or stored. Open the transaction again, and give the filter by the columns that the table has now"
+                                .formatted(column.name(), table.name()));
+            }
+        }
+        return meant;
     }
 
     private static boolean isAtMostRenamed(Field column, Schema now) {

@@ -96,7 +96,7 @@ public record Replacements(List<Entry> newest, long forgottenThrough) {
         List<String> filters = newest.stream()
                 .filter(entry -> entry.sequence > since)
                 .map(entry ->
-                        "`" + Filter.renamed(entry.where, table.schemas().get(entry.schemaId), table.schema()) + "`")
+                        "`" + Filter.restated(entry.where, table.schemas().get(entry.schemaId), table.schema()) + "`")
                 .distinct()
                 .toList();
         if (!filters.isEmpty()) {
