@@ -8,6 +8,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.DefinitionChange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -24,6 +25,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionTest {
+    @Test
+    void aPartitionFieldKeepsItsNameBesideAColumnThatHasItInCapitals() {
+        var table = new TestTable("at timestamp, AT_DAY string", "day(at)");
+
+        table.change(new DefinitionChange.RenameColumn("at", "seen"));
+        table.change(new DefinitionChange.PartitionBy(List.of("day(seen)", "AT_DAY")));
+
+        assertThat(table.stock().table.specs().values())
+                .map(spec -> spec.fields().getFirst().name())
+                .containsExactly("at_day", "at_day");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             b   | b

@@ -105,10 +105,11 @@ public record TableDefinition(
             Schema then = schemas.get(each.schemaId());
             for (PartitionTerm term : each.terms()) {
                 String name = term.fieldNameIn(then);
-                // A clash is refused only in a new table's partitioning as it was typed.
+                // A clash is refused only in a new table's partitioning as it was typed. There letter case tells names
+                // apart, so it always does in the first.
                 while (!rules.partitionings().isEmpty()
                         && (names.containsValue(name)
-                                || (then.indexOf(name) >= 0
+                                || ((each.schemaId() == 0 ? then.names().contains(name) : then.indexOf(name) >= 0)
                                         && !(term.isIdentity()
                                                 && then.field(name).id() == term.fieldId())))) {
                     name += "_" + names.size();
