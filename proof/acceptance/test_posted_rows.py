@@ -9,6 +9,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from email.utils import formatdate
 from itertools import count, cycle
@@ -141,6 +142,36 @@ def test_a_repeat_from_before_a_change_and_a_restore_is_known(frail: FrailCluste
     assert "already has other rows" in answer_to(frail, "shop.copy", "rounded", {"price": 0.3})
     assert "already has other rows" in answer_to(frail, "shop.copy", "later", {"price": 0.3})
     assert frail.scan("shop.copy").num_rows == 4
+
+
+def test_a_new_post_is_taken_though_the_stores_last_date_was_far_behind(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ask = frail.proxy.ask_store
+    error, listings = 0, Counter[int]()
+
+    def tell(request: StoreRequest) -> tuple[int, dict[str, str], bytes]:
+        status, headers, body = ask(request)
+        listings[told := error] += "list-type" in request.path
+        return status, headers | {"date": formatdate(time.time() + told, usegmt=True)}, body
+
+    def have_the_node_hear(seconds: int) -> None:
+        nonlocal error
+        error, before = seconds, listings[seconds]
+        wait_until(lambda: listings[seconds] > before + 10, "listings, which tell the time")
+
+    def mend_during_the_look_up(request: StoreRequest) -> None:
+        if error and request.method == "PUT" and "/log/" in request.path:
+            have_the_node_hear(0)
+
+    monkeypatch.setattr(frail.proxy, "ask_store", tell)
+    del frail.urls[1]
+    frail.start_nodes("--sweep-interval=100ms")
+    frail.run("table", "create", TABLE, "--columns", "id long")
+    have_the_node_hear(-480)
+    frail.proxy.mischief = mend_during_the_look_up
+
+    assert repairs.post(frail, f"{TABLE}/rows", b'{"id": 1}') == {"rows": 1}
 
 
 def test_new_posts_are_taken_though_one_buckets_clock_is_ahead(

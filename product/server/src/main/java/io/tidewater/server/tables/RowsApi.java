@@ -6,7 +6,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.connection.Poster;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.formats.Gunzip;
@@ -18,15 +17,12 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Handler;
 import io.tidewater.store.ObjectStore;
-import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The route that takes rows in one plain request, with no stream. */
@@ -57,18 +53,7 @@ public final class RowsApi {
                 .executor(Runnable::run)
                 .build()
                 .asMap();
-        this.poster = new Poster(
-                client.drawId(), recent, () -> dateOfAPost(client.scheduler().wallMillis(), store));
-    }
-
-    /** Too early a date gets a post refused, so every bucket's clock counts. The node's own would make a stale copy look new if it were fast. */
-    private static long dateOfAPost(long ownMillis, ObjectStore store) {
-        return IntStream.range(0, store.buckets().known())
-                .mapToObj(bucket -> store.storeTime(Keys.heartbeatsIn(bucket)))
-                .flatMap(Optional::stream)
-                .map(StoreTime::latestMillis)
-                .max(Long::compare)
-                .orElse(ownMillis);
+        this.poster = new Poster(client.drawId(), recent, new PostDates(client.scheduler(), store)::now);
     }
 
     public Endpoint endpoint() {
