@@ -25,4 +25,4 @@ A match is proof, and rows count as others only if all digests differ.
 **Left.** A commit that ends in a row of nulls, made before the rise and repeated after it, gets `commit_forgotten`. That is the true answer: 0.3 stored nothing that tells how many such rows it had.
 
 **A third case.** Of five more runs of the upgrade's history, one failed the same check. The first try was unknown, and a late open fenced the stream before the second, whose `stream_fenced` I threw away in favour of the first.
-Now any later outcome stands, as if the batch had only arrived then, except that other rows never replace unknown ones. That race has no test of its own.
+Now any later outcome stands, as if the batch had only arrived then, except that other rows never replace unknown ones. `LongLifeTest.aRepeatThatIsFencedBetweenItsTriesIsToldSo` holds the first try's write while another writer opens the stream. It fails with the earlier rule put back.

@@ -14,6 +14,7 @@ import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.Rows;
 import java.time.Duration;
@@ -124,6 +125,40 @@ class LongLifeTest {
         Reply reply = sendAt(3, "job", 6400);
 
         assertSoftly(fault -> fault.assertThat(reply).isInstanceOf(Reply.Failure.class));
+    }
+
+    @Test
+    void aRepeatThatIsFencedBetweenItsTriesIsToldSo() {
+        var notes = new TableName("shop", "notes");
+        String tableId = story.await(story.client.createTable(notes, Rows.HEAVY_SCHEMA, 1))
+                .id();
+        Client.Writer writer = story.await(story.client.open(notes, "job"));
+        for (int batch = 0; batch < 2; batch++) {
+            story.await(writer.append(2));
+        }
+        long token = story.cluster
+                .auditors()
+                .history()
+                .tablet(notes, 0)
+                .streams()
+                .states()
+                .getFirst()
+                .token();
+        // Bytes give it a second digest to try, and no batch began at its offset, so the first proves nothing.
+        byte[] rows = BatchCodec.encode(Rows.batch(Rows.HEAVY_SCHEMA, 1, 1));
+        var repeat = new Call.Append(notes, tableId, 0, "job", token, 1, 1, 0, null, RowFormat.NATIVE, rows);
+        assertThat(story.await(story.ask(story.owner(), repeat)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_FORGOTTEN);
+
+        var firstTry = story.hold(story.logging(LogRecord.Append.class));
+        var reply = story.ask(story.owner(), repeat);
+        story.untilHit(firstTry);
+        var rival = story.ask(story.owner(), new Call.OpenStream(notes, tableId, 0, "job", "rival", 0, token));
+        story.world.runFor(Duration.ofMillis(100));
+        firstTry.lift();
+
+        assertThat(story.await(rival)).isInstanceOf(Reply.Opened.class);
+        assertThat(story.await(reply)).hasFieldOrPropertyWithValue("code", ErrorCode.STREAM_FENCED);
     }
 
     private Reply resendFirstBatchAs(String stream) {
