@@ -6,8 +6,10 @@
 
 **Cause.** A repeat was read again only in the schema of the stream's first row or last batch.
 
-**Fix, in part.** A shard remembers the schema of each stream's recent batches, and reads a repeat in that.
+**Fix.** A shard remembers the schema of each stream's recent batches, and reads a repeat in that. A committed part's batch keeps its schema in a new optional field, `schema_id`.
 
-**Test.** `test_a_recent_batch_is_confirmed_after_a_float_is_widened` failed first.
+**Test.** `test_a_recent_batch_is_confirmed_after_a_float_is_widened` failed first. `DrawnRepeatsTest.aCommittedPartIsConfirmedAfterAFloatIsWidened` was the expected failure, and the drawn stories no longer excuse that case.
 
-**Left.** A committed part's batch keeps no schema, which would take one more stored field. `DrawnRepeatsTest` has that as an expected failure.
+**Rejected.** Reading the repeat in every earlier schema needs no field. But it would confirm other rows that merely round to the stored ones.
+
+**Cost.** About 11 bytes in a snapshot for each remembered batch. `restore --table` does not carry the field, so there such a repeat still gets `commit_forgotten`.

@@ -18,8 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * Every way of writing uses one place twice, for the same rows and for others, with drawn events in between. Each answer is judged
@@ -87,9 +85,6 @@ class DrawnRepeatsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A committed part is remembered without the schema in which it was read",
-            withExceptions = AssertionFailedError.class)
     void aCommittedPartIsConfirmedAfterAFloatIsWidened(@TempDir Path dir) throws IOException {
         try (var cluster = new TestCluster(dir, Map.of())) {
             http = new Http(cluster.startNode().address());
@@ -167,12 +162,11 @@ class DrawnRepeatsTest {
                     .containsExactlyInAnyOrderElementsOf(ids);
         }
 
-        /** As the table of repeats in docs/guarantees.md has it, but for the expected failure above. */
+        /** As the table of repeats in docs/guarantees.md has it. */
         private boolean mayBeForgotten() {
             boolean followed = ids.size() > 2;
             return switch (way) {
-                case POST, STAGED_PART -> false;
-                case COMMITTED_PART -> events.contains(Event.WIDEN);
+                case POST, STAGED_PART, COMMITTED_PART -> false;
                 case STREAM_ROUTE, STREAM_CALL -> followed && restarted;
                 case COMMIT_ROUTE, COMMIT_CALL, REPLACEMENT -> followed;
             };

@@ -58,8 +58,13 @@ public record SavedTablet(
      *
      * @param place a hash of its part's id and its index
      * @param hash of its digest and its count of rows
+     * @param schemaId in which its rows were read, if that is known
      */
-    public record CommittedBatch(long place, long hash, long atMillis) {}
+    public record CommittedBatch(
+            long place,
+            long hash,
+            long atMillis,
+            @Since(4) @Nullable Integer schemaId) {}
 
     /** An open whose writer has since been replaced or deleted. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

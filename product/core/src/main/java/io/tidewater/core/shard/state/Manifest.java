@@ -421,7 +421,8 @@ public final class Manifest implements LogState {
         if (writers.committed() != null) {
             writers.committed()
                     .forEach(batch -> tablet.staged()
-                            .remember(new SavedTablet.CommittedBatch(batch.place(), batch.hash(), writtenAtMillis)));
+                            .remember(new SavedTablet.CommittedBatch(
+                                    batch.place(), batch.hash(), writtenAtMillis, null)));
         }
         return Outcome.DONE;
     }

@@ -97,8 +97,13 @@ public final class StagedParts {
     }
 
     OptionalInt schemaOfFirstCopy(String part, int index) {
-        StagedBatch first = batches.get(new Place(part, index));
-        StagedDigest digest = first == null ? null : first.digest();
+        var place = new Place(part, index);
+        StagedBatch first = batches.get(place);
+        if (first == null) {
+            CommittedBatch past = committed.get(place.fingerprint());
+            return past == null || past.schemaId() == null ? OptionalInt.empty() : OptionalInt.of(past.schemaId());
+        }
+        StagedDigest digest = first.digest();
         return digest == null ? OptionalInt.empty() : OptionalInt.of(digest.schemaId());
     }
 
@@ -145,7 +150,10 @@ public final class StagedParts {
         StagedDigest digest = batch.digest();
         if (digest != null) {
             remember(new CommittedBatch(
-                    Place.of(batch).fingerprint(), BatchDigest.chain(digest.hash(), batch.rows()), atMillis));
+                    Place.of(batch).fingerprint(),
+                    BatchDigest.chain(digest.hash(), batch.rows()),
+                    atMillis,
+                    digest.schemaId()));
         }
         while (committed.size() > COMMITTED_AT_ANY_AGE
                 && (committed.size() > MOST_COMMITTED
