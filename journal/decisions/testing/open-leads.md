@@ -8,10 +8,5 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
 | Kafka | Behind `Flatten`, a record without a schema that has both `-0.0` and `0.0` is refused | seen |
 | restore | `restore --from` a cluster cannot see what the nodes' disks show. `--dropped N` counts anew after each backup | read |
-| upgrade | No test replays one log with both releases and compares the states, which would have caught N584 | |
-| upgrade | A first rename may turn the partition field `at_day` into `at_day_0`, if a column is called `AT_DAY`. Stock readers were not tried | read |
 | upgrade | In one rolling upgrade two replacements got `schema_conflict` and two repeats 410, probably from nodes of 0.3 | seen once |
-| replacing | After a float is widened, `rows_replaced` gives a filter that no longer passes the rows that it replaced | read |
-| replacing | After a rename and a new column of the old name, an open holder's replacement is told to try again, which cannot help | seen |
 | memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
-| posts | One wrong `Date` that is far behind gets a node's posts refused until the next. `WaryClock` could date them instead | read |
