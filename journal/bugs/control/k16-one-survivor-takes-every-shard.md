@@ -17,3 +17,15 @@ checkpoints queued and the load fits their capacity, and a node that has failed 
 
 **Cost.** The promise that a full node is given no shard has an exception, which the manual now states: one of two survivors takes its half in a burst, or when the other lacks
 the room. Both cannot hold at once. A node that steps in for a full heir has not followed the log, and replays it.
+
+**Later.** Before 0.3.0 one placer took over, with standbys that are named ahead and without regard to load (K165). The manual has since promised only that a node which is *set aside* gets no shards.
+
+N57's script still checks the old promise. It passed on 0.3.0 and failed once on 0.4, which was traced to the script. It kills a node once the slow one calls itself unsteady, and that has two causes.
+
+| the slow node is unsteady because | 0.3.0 | 0.4 |
+| --- | --- | --- |
+| it has been set aside, after 5 to 8 s. That is what the script usually meets | given none, in 3 runs of 3 | given none, in 4 of 4 |
+| its loop has lagged for 0.4 s before that, as on a crowded machine. Pauses of 0.7 s forced it | given 1 of 3 shards | given 2 of 5 |
+
+So the releases do the same, and the script's verdict depends on the machine. The failed run's log was not kept, so that it met the second case is inferred.
+Release 0.4 set the node aside about 1.7 s later, which leaves more time for that case. Standbys were left as they are: one that changed with each lag would have to read its logs anew.

@@ -13,3 +13,7 @@
 **Left.** Wider changes: `andOneThatLacksHundredsOfColumns` is expected to fail. Padding thousands of columns in each partition's file has no bound. Reopening the writer ends it.
 
 **Cost.** Such a merge decodes its rows and encodes the nulls, and each of its files has up to 16 KB more of footer. It was not timed.
+
+**Tried: no limit.** A merge of 100,000 rows of two columns into ten partitions was timed once, on a crowded machine. It wrote 0.1 MB in about a second when left narrow.
+Padded with 1,000 fields it wrote 3 MB in 4 s, and with 5,000 it wrote 61 MB in 33 s, since footers grow with the square of the width ([N12](../lake/n12-unreadable-footer.md)).
+One such writer would outrun its merges and take the workers from other tables. That is worse than a refusal of two readers, so the limit stays.

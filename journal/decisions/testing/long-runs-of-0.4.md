@@ -13,7 +13,7 @@ Of 104 scripts, 96 passed. Each ran once, without its control. K2's, which [fail
 | script | what it showed | verdict |
 | --- | --- | --- |
 | N14 | `flush()` returned before a future was done, in 1 of 40 jobs | [a new bug](../../bugs/clients/n644-flush-outran-the-last-future.md), fixed. The script then passed |
-| N57 | A full node got one of a killed node's four shards | It had passed on 0.3.0. But a standby is chosen without regard to its load, [as was judged sound for K165](verdicts-on-loosened-tests.md). Why the two runs differ was not traced |
+| N57 | A full node got one of a killed node's four shards | It had passed on 0.3.0. But a standby is chosen without regard to its load, [as was judged sound for K165](verdicts-on-loosened-tests.md). [Both releases do so](../../bugs/control/k16-one-survivor-takes-every-shard.md) if the node lags before it is set aside |
 | N65 | Polars panics | open, as before |
 | N6 | The nodes refuse a bucket that was wound back, since their disks now show it | no longer fits. `test_no_ticket_or_writer_outlives_a_restore` covers it |
 | K7 | `accept-loss` gave up a short log in a torn copy, and named all 12 tables as unreadable. The status was `degraded` | no longer fits: the script wants those tables to be read |
