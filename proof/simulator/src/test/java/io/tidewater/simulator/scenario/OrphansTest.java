@@ -83,6 +83,25 @@ class OrphansTest {
     }
 
     @Test
+    void anOwnerThatWasCutOffUploadsNoRowsUntilItKnowsThatItIsNotDeposed() {
+        var unpacked = story.when(uploading("rows.pack"), Fate.FAILS);
+        story.write(1);
+        var cut = story.when(_ -> true, Fate.FAILS);
+        story.pass(70);
+        var news = story.hold(request -> request.key().contains("/log/"));
+        var packs = story.when(uploading("rows.pack"), Fate.SUCCEEDS);
+
+        unpacked.lift();
+        cut.lift();
+        story.pass(10);
+
+        assertThat(packs.hits()).isZero();
+        news.lift();
+        story.untilHit(packs);
+        assertThat(story.rows()).isOne();
+    }
+
+    @Test
     void aDroppedTablesOrphansGoWithItsFolder() {
         String folders = TableFolders.of(story.tablet(0).definition()).stem();
         orphanFilesOf(List.of(ORDERS));

@@ -117,22 +117,30 @@ public final class Packer {
         }
     }
 
-    /** Packs the logged rows, unless that is under way. */
+    /**
+     * Packs the logged rows, unless that is under way. After a failure it first checks its claim: a node that is cut off would
+     * otherwise keep trying, and in the end upload rows that have since been erased.
+     */
     private CompletableFuture<Void> pack() {
         if (round.isDone()) {
             dueNanos = env.loop().nanoTime() + context.settings().packInterval().toNanos();
-            // Every row in this state is about to be packed, so the snapshot need hold none of them.
-            CompletableFuture<Snapshot> state =
-                    Futures.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
-            var tablets = new ArrayDeque<>(manifest.tablets());
-            Due latest = due();
-            round = Futures.allOf(IntStream.range(0, PACKS_AT_ONCE)
-                            .mapToObj(_ -> packNext(tablets, latest))
-                            .toArray(CompletableFuture[]::new))
-                    .thenCompose(_ -> context.resume(state))
-                    .thenAccept(this::save);
+            round = round.isCompletedExceptionally()
+                    ? context.resumeUnlessMoved(context.log().confirm()).thenCompose(_ -> packAll())
+                    : packAll();
         }
         return round;
+    }
+
+    private CompletableFuture<Void> packAll() {
+        // Every row in this state is about to be packed, so the snapshot need hold none of them.
+        CompletableFuture<Snapshot> state = Futures.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
+        var tablets = new ArrayDeque<>(manifest.tablets());
+        Due latest = due();
+        return Futures.allOf(IntStream.range(0, PACKS_AT_ONCE)
+                        .mapToObj(_ -> packNext(tablets, latest))
+                        .toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> context.resume(state))
+                .thenAccept(this::save);
     }
 
     private CompletableFuture<Void> packIfDue() {
