@@ -3,7 +3,6 @@ package io.tidewater.core.shard;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
-import io.tidewater.core.runtime.WaryClock;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.StoreTime;

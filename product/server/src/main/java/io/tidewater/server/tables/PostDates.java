@@ -1,50 +1,64 @@
 package io.tidewater.server.tables;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.Keys;
-import io.tidewater.core.runtime.WaryClock;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.StoreTime;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dates the posts that a node receives. Too early a date gets a post refused, so every bucket's clock counts, and a leap back is not
- * believed at once. The node's own clock would make a stale copy look new if it were fast. Thread-safe.
+ * Dates the posts that a node receives. Too early a date gets a post refused, so the latest time counts that any of the store's
+ * servers has told lately. The node's own clock would make a stale copy look new if it were fast. Thread-safe.
  */
 final class PostDates {
-    /** Short, since dates are too late for this long if the time before the leap was the wrong one. */
-    private static final Duration PROBATION = Duration.ofSeconds(30);
+    /** A dozen of an idle node's listings. Dates are too late for this long after one wrong time that is ahead. */
+    private static final long HOLDS_MILLIS = Duration.ofMinutes(2).toMillis();
+
+    /** Two readings of one clock are this far apart, for rounding and delays. */
+    private static final long NOISE_MILLIS = 2_000;
+
+    private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+
+    /** The store's time at a moment of the node's monotonic clock. */
+    private record Reading(long storeMillis, long atMillis) {
+        long at(long nowMillis) {
+            return storeMillis + nowMillis - atMillis;
+        }
+    }
 
     private final Scheduler scheduler;
     private final ObjectStore store;
-    private @Nullable WaryClock clock;
+    private @Nullable Reading latest;
 
     PostDates(Scheduler scheduler, ObjectStore store) {
         this.scheduler = scheduler;
         this.store = store;
-        this.clock = clockIfTold();
+        keepLooking(Duration.ZERO);
     }
 
     synchronized long now() {
-        if (clock == null) {
-            clock = clockIfTold();
-        }
-        return clock == null ? scheduler.wallMillis() : clock.now().latestMillis();
-    }
-
-    private @Nullable WaryClock clockIfTold() {
-        return told().map(first -> new WaryClock(() -> told().orElse(first), scheduler::nanoTime, PROBATION))
-                .orElse(null);
-    }
-
-    private Optional<StoreTime> told() {
-        return IntStream.range(0, store.buckets().known())
+        long now = NANOSECONDS.toMillis(scheduler.nanoTime());
+        Optional<Long> told = IntStream.range(0, store.buckets().known())
                 .mapToObj(bucket -> store.storeTime(Keys.heartbeatsIn(bucket)))
                 .flatMap(Optional::stream)
-                .max(Comparator.comparingLong(StoreTime::latestMillis));
+                .map(StoreTime::latestMillis)
+                .max(Long::compare);
+        if (told.isPresent()
+                && (latest == null
+                        || told.get() >= latest.at(now) - NOISE_MILLIS
+                        || now - latest.atMillis() > HOLDS_MILLIS)) {
+            latest = new Reading(told.get(), now);
+        }
+        return latest == null ? scheduler.wallMillis() : latest.at(now);
+    }
+
+    /** A post may come just after a wrong time, and long after the last post. */
+    private void keepLooking(Duration pause) {
+        scheduler.sleep(pause).thenRun(this::now).whenComplete((_, _) -> keepLooking(LOOK_AGAIN));
     }
 }

@@ -1,4 +1,4 @@
-package io.tidewater.core.runtime;
+package io.tidewater.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Bounds on the store's time that hold even if one of its servers has a wrong clock. After a leap they span both the new time
  * and the one that it would have been, until the leap has lasted for a while. One thread at a time may use it.
  */
-public final class WaryClock {
+final class WaryClock {
     private static final long LEAST_LEAP_MILLIS = 2_000;
     private static final long DRIFT_DIVISOR = 1_000;
 
@@ -24,7 +24,7 @@ public final class WaryClock {
     private long believedAtNanos;
     private @Nullable Long leaptAtNanos;
 
-    public WaryClock(Supplier<StoreTime> store, LongSupplier nanos, Duration probation) {
+    WaryClock(Supplier<StoreTime> store, LongSupplier nanos, Duration probation) {
         this.store = store;
         this.nanos = nanos;
         this.probation = probation;
@@ -32,7 +32,7 @@ public final class WaryClock {
         this.believedAtNanos = nanos.getAsLong();
     }
 
-    public StoreTime now() {
+    StoreTime now() {
         StoreTime told = store.get();
         long nowNanos = nanos.getAsLong();
         long passed = NANOSECONDS.toMillis(nowNanos - believedAtNanos);
