@@ -14,5 +14,5 @@
 
 **Left.** A copy can still be dated late if a bucket's clock jumps ahead between two copies, or by a fast node on a store that sends no `Date`. `LateRepeatsTest.aUsedKeyThatIsHeldUpAtAFastNodeStoresNothing` gives the owner such a date, and is expected to fail.
 The owner cannot mend that alone: a copy that is dated ten minutes ahead and held for ten minutes is the same call as a new one.
-Two dates, the latest for the key and the earliest for lateness, were weighed and not built. A node on a store without `Date` has only one, and with two a bucket that is behind would get every post refused again, as would [one wrong `Date`](n844-one-date-far-behind-refused-posts.md).
+Two dates, the latest for the key and the earliest for lateness, were weighed and not built. A node on a store without `Date` has only one, and with two a bucket that is behind would get every post refused again, as would [one wrong `Date`](n794-one-date-far-behind-refused-posts.md).
 A cure needs a stamp from the key's owner before each post, which costs a round trip and which nodes of 0.3 do not give.
