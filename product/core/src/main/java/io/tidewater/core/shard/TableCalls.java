@@ -26,10 +26,13 @@ import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, describing, altering, dropping and listing tables. */
@@ -43,6 +46,9 @@ final class TableCalls {
     private final Publisher publisher;
     private final PublishWaiters waiters;
     private final Reinstaller reinstaller;
+
+    /** For each table that is being changed: completes once its latest change has ended. */
+    private final Map<TableName, CompletableFuture<Void>> lastChanges = new HashMap<>();
 
     TableCalls(
             ShardContext context,
@@ -194,7 +200,25 @@ final class TableCalls {
                 ? lookup.confirmed(ref)
                         .thenApply(home ->
                                 new Reply.Table(change.apply(home), home.home().base(), views.receipt(home)))
-                : redefine(ref, change);
+                : inTurn(call.table(), () -> redefine(ref, change));
+    }
+
+    /**
+     * A change goes on when its caller has gone. One that sets the old value again would find nothing to do meanwhile, and succeed,
+     * and the first would then take effect after all.
+     */
+    private CompletableFuture<Reply> inTurn(TableName table, Supplier<CompletableFuture<Reply>> change) {
+        CompletableFuture<Void> ended = Futures.pending();
+        CompletableFuture<Void> before = lastChanges.put(table, ended);
+        CompletableFuture<Reply> reply = before == null
+                ? Futures.done().thenCompose(_ -> change.get())
+                : before.thenComposeAsync(_ -> change.get(), context.env().loop());
+        // A copy, because a caller that goes away cancels its future.
+        return reply.whenComplete((_, _) -> {
+                    lastChanges.remove(table, ended);
+                    ended.complete(null);
+                })
+                .copy();
     }
 
     /**
