@@ -1,12 +1,15 @@
 """A backup outlasts a mistaken drop, and holds the input of every job whose output it holds."""
 
 import json
+import shutil
 import subprocess
 import time
+from uuid import uuid4
 
 import pytest
 from pyiceberg.catalog.rest import RestCatalog
 
+from clocks import wrong_clock
 from frail import FrailCluster, StoreRequest, behave
 from harness import CLEAN_ENV, PATIENCE_S, wait_until
 from releases import FORMAT_3, release
@@ -391,3 +394,105 @@ def test_a_restored_table_names_no_partition_that_had_been_erased(frail: FrailCl
 
     serve(frail, NEW)
     assert set(bounds()) == {(b"kept", b"kept")}
+
+
+def test_an_overtaken_run_deletes_nothing_of_a_backup_that_has_only_dropped_tables(frail: FrailCluster) -> None:
+    def reads_the_notes(request: StoreRequest) -> bool:
+        return request.method == "GET" and request.path.endswith("-notes")
+
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("row")
+    frail.run("checkpoint", TABLE)
+    frail.run("backup", "--to", VAULT)
+    frail.run("table", "drop", TABLE, "--yes")
+    frail.run("backup", "--to", VAULT)
+
+    with paused_at(frail, reads_the_notes, "backup", "--to", VAULT) as earlier:
+        frail.run("backup", "--to", VAULT)
+
+    earlier.communicate(timeout=PATIENCE_S)
+    assert earlier.returncode == 75
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["row"]
+
+
+def test_a_dropped_tables_part_may_be_put_back_during_a_run(frail: FrailCluster) -> None:
+    back_up_a_drop(frail)
+    create(frail, table="kept.live")
+    Writer(frail, table="kept.live").append("live")
+    key = index_of(frail)[0]
+    part = on_key(frail, "GET", key)
+    on_key(frail, "DELETE", key)
+
+    def put_it_back(request: StoreRequest) -> None:
+        if request.method == "PUT" and "/vault/files/" in request.path:
+            on_key(frail, "PUT", key, part)
+
+    frail.proxy.mischief = put_it_back
+    frail.run("backup", "--to", VAULT)
+
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["row"]
+
+
+def test_a_run_that_finds_no_index_at_all_keeps_the_dropped_tables_files(frail: FrailCluster) -> None:
+    back_up_a_drop(frail)
+    index = objects(frail, "vault/index/")
+    for key in index:
+        on_key(frail, "DELETE", key)
+
+    assert "lists dropped tables" in refusal(frail, "backup", "--to", VAULT)
+
+    for key, content in index.items():
+        on_key(frail, "PUT", key, content)
+    frail.run("restore", "--from", VAULT, "--table", TABLE)
+    assert notes(frail) == ["row"]
+
+
+@pytest.mark.skipif(not shutil.which("faketime"), reason="faketime is not installed")
+def test_no_wrong_clock_erases_a_dropped_table_or_reorders_it(frail: FrailCluster) -> None:
+    def back_up(days: int) -> None:
+        right, frail.env = frail.env, frail.env | wrong_clock(days * 86_400)
+        frail.run("backup", "--to", VAULT)
+        frail.env = right
+
+    back_up_a_drop(frail)
+    create(frail)
+    Writer(frail).append("second")
+    back_up(-8)
+    frail.run("table", "drop", TABLE, "--yes")
+
+    for days in (-8, 0, 8):
+        back_up(days)
+
+    for nth, note in (("1", "second"), ("2", "row")):
+        frail.run("restore", "--from", VAULT, "--table", TABLE, "--dropped", nth, "--as", f"kept.{note}")
+        assert notes(frail, f"kept.{note}") == [note]
+
+
+def test_a_live_table_brings_no_erased_rows_of_its_neighbour_into_a_backup(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    secret = uuid4().hex
+    del frail.urls[1]
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    one_shard = ("--shards=1", "--shards-per-node=0", "--merge-age=100000h")
+    frail.start_nodes(*NO_PACKS, *one_shard)
+    for table, note in ((TABLE, "kept"), ("kept.secrets", secret)):
+        create(frail, table=table)
+        Writer(frail, table=table).append(note)
+    frail.kill_nodes()
+    frail.start_nodes("--pack-interval=100ms", *one_shard)
+    wait_until(lambda: frail.keys("pack$") and frail.keys("snapshots/"), "a pack of both tables")
+    frail.run("table", "drop", "kept.secrets", "--yes")
+
+    frail.run("backup", "--to", VAULT, "--keep-dropped", "0s")
+
+    (copied,) = objects(frail, "vault/files/").values()
+    (shared,) = frail.keys("pack$")
+    assert len(copied) < len(frail.on_object("GET", shared))
+    assert secret.encode() not in copied
+    frail.run("restore", "--from", VAULT, "--table", TABLE, "--as", "kept.copy")
+    assert notes(frail, "kept.copy") == ["kept"]

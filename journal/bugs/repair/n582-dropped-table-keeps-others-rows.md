@@ -4,7 +4,7 @@
 
 **Cause.** A pack holds unmerged rows of many tables, and the backup kept whole packs for a dropped table's sake.
 
-**Fix.** The run that first misses a table cuts its ranges out into packs of their own (`DroppedPacks`). The shared pack then goes like any other.
+**Fix.** The run that first misses a table cuts its ranges out into packs of their own (`SharedPacks`). The shared pack then goes like any other.
 
 **Cost.** That run writes the dropped tables' unmerged rows once more.
 

@@ -26,17 +26,17 @@ import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,6 +66,7 @@ public final class Backup implements Source.Sink {
     private final Copier copier;
     private final long run;
     private final Duration keepDropped;
+    private final StoreTime began;
     private final AtomicInteger parts = new AtomicInteger();
     private final Map<TableName, Entry> entries = new ConcurrentHashMap<>();
     private final List<RunResult.Superseded> superseded = new ArrayList<>();
@@ -83,13 +84,18 @@ public final class Backup implements Source.Sink {
      */
     public record Policy(boolean trustsCopies, Duration keepDropped) {}
 
-    private Backup(ObjectStore backup, Workshop shop, Stock stock, long run, Policy policy) {
+    private Backup(ObjectStore backup, Workshop shop, Stock stock, Runs.Run run, Policy policy) {
         this.backup = backup;
         this.shop = shop;
         this.stock = stock;
         this.copier = new Copier(backup, shop, stock, policy.trustsCopies);
         this.keepDropped = policy.keepDropped;
-        this.run = run;
+        this.run = run.number();
+        long own = run.entry().beganAtMillis();
+        long now = shop.loop().wallMillis();
+        long error =
+                backup.storeTime(RUNS).map(time -> now - time.nearestTo(now)).orElse(0L);
+        this.began = new StoreTime(Math.min(own, own - error), Math.max(own, own - error));
     }
 
     /**
@@ -111,7 +117,7 @@ public final class Backup implements Source.Sink {
                 .thenCompose(_ -> begin(runs, entry, backup))
                 .thenCompose(run -> Stock.take(backup, shop, runs, run).thenCompose(stock -> {
                     CompletableFuture<Runs.Run> done =
-                            new Backup(backup, shop, stock, run.number(), policy).fill(source, cluster, runs, run);
+                            new Backup(backup, shop, stock, run, policy).fill(source, cluster, runs, run);
                     watchForRival(runs, run, done, shop);
                     return done;
                 }));
@@ -214,18 +220,18 @@ public final class Backup implements Source.Sink {
                             .thenApply(_ -> last);
                 })
                 .whenComplete((_, _) -> stock.close())
-                .thenCompose(last -> swept.thenCompose(
-                                _ -> conclude(source, last, begun.entry().beganAtMillis()))
-                        // A later run that has finished has deleted the last index.
-                        .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
-                                .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure))))
+                .thenCompose(last -> swept.thenCompose(_ -> conclude(source, last)))
+                // A later run that has finished has deleted the last index, and this run's copies.
+                .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
+                        .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure)))
                 .thenCompose(result -> finish(runs, begun, result))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
     }
 
     private CompletableFuture<Runs.Run> finish(Runs runs, Runs.Run begun, RunResult result) {
         RunEntry entry = begun.entry();
-        var notes = new RunEntry(entry.id(), entry.beganAtMillis(), entry.from(), entry.source(), result);
+        String id = entry.id() + (result.droppedParts().isEmpty() ? "" : Index.WITH_DROPPED);
+        var notes = new RunEntry(id, entry.beganAtMillis(), entry.from(), entry.source(), result);
         CompletableFuture<Void> noted = result.equals(result.withoutNotes())
                 ? Futures.done()
                 : shop.upload(backup, IndexPart.keyOfNotes(run), Envelope.BACKUP.write(notes, Levels.NEWEST));
@@ -234,7 +240,7 @@ public final class Backup implements Source.Sink {
         return noted.thenCompose(_ -> shop.batches().each(outdated, part -> rewrite(new Runs.Run(run, notes), part)))
                 .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
                         .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure)))
-                .thenCompose(_ -> runs.finish(begun, entry.source(), result.withoutNotes()));
+                .thenCompose(_ -> runs.finish(new Runs.Run(run, notes), entry.source(), result.withoutNotes()));
     }
 
     /** Leaves out the superseded entries, for a reader that has no notes. */
@@ -253,20 +259,24 @@ public final class Backup implements Source.Sink {
         }
     }
 
-    private CompletableFuture<RunResult> conclude(ClusterSource source, Optional<Runs.Run> last, long beganAtMillis) {
+    private CompletableFuture<RunResult> conclude(ClusterSource source, Optional<Runs.Run> last) {
         int liveParts = parts.get();
         Set<String> kept = ConcurrentHashMap.newKeySet();
         entries.values().forEach(entry -> kept.add(entry.id));
-        Map<String, Integer> gone = stock.formerTablesBut(kept);
-        var former = new TreeSet<>(gone.values());
-        last.ifPresent(earlier -> earlier.result().droppedParts().forEach(dropped -> former.add(dropped.part())));
-        return last.map(this::requireNotes)
-                .orElseGet(Futures::done)
-                .thenRun(() -> last.ifPresent(this::requireNoneHidden))
-                .thenCompose(_ -> shop.batches()
-                        .each(
-                                List.copyOf(former),
-                                part -> keepDropped(last.orElseThrow(), part, beganAtMillis, gone.keySet(), kept)))
+        Set<String> live = Set.copyOf(kept);
+        // In the order of their drops, the last first, which no clock can confuse.
+        var former = new LinkedHashSet<Integer>();
+        last.ifPresent(earlier -> {
+            requireNotes(earlier);
+            requireNoneHidden(earlier);
+            stock.formerTablesBut(live).values().stream()
+                    .filter(part -> part < earlier.result().parts())
+                    .sorted()
+                    .forEach(former::add);
+            earlier.result().droppedParts().forEach(dropped -> former.add(dropped.part()));
+        });
+        return shop.batches()
+                .each(List.copyOf(former), part -> keepDropped(last.orElseThrow(), part, live, kept))
                 .thenCompose(dropped -> requireNoRestoreNeeds(
                                 stock.formerTablesBut(kept).keySet(), source)
                         .thenApply(_ -> new RunResult(
@@ -277,24 +287,13 @@ public final class Backup implements Source.Sink {
                                 source.logEnds(),
                                 List.of(),
                                 superseded,
-                                dropped.stream()
-                                        .flatMap(Optional::stream)
-                                        .sorted(Comparator.comparingLong(RunResult.DroppedPart::asOfMillis)
-                                                .reversed())
-                                        .toList())));
+                                dropped.stream().flatMap(Optional::stream).toList())));
     }
 
-    /** Only the notes list the parts that follow those of live tables. */
-    private CompletableFuture<Void> requireNotes(Runs.Run last) {
-        if (keepDropped.isZero() || !last.result().droppedParts().isEmpty()) {
-            return Futures.done();
+    private void requireNotes(Runs.Run last) {
+        if (!keepDropped.isZero() && Index.lacksItsNotes(last)) {
+            throw lossOfDropped(IndexPart.keyOfNotes(last.number()), "lists dropped tables");
         }
-        return backup.find(IndexPart.keyOf(last.number(), last.result().parts()))
-                .thenAccept(further -> {
-                    if (further.isPresent()) {
-                        throw lossOfDropped(IndexPart.keyOfNotes(last.number()), "lists dropped tables");
-                    }
-                });
     }
 
     /** The cluster makes up for a lost part of the index only if it still has all of that part's tables. */
@@ -317,14 +316,17 @@ public final class Backup implements Source.Sink {
                         + " it was. Put that object back, or give up the dropped tables with --keep-dropped 0s");
     }
 
-    /** Takes the {@code gone} tables over from one part of the last index, unless their time is up, and adds them to {@code kept}. */
+    /**
+     * Takes over the tables that are not {@code live} from one part of the last index, unless their time is up, and adds them to
+     * {@code kept}. That time passes only by both this machine's clock and the store's.
+     */
     private CompletableFuture<Optional<RunResult.DroppedPart>> keepDropped(
-            Runs.Run last, int number, long nowMillis, Set<String> gone, Set<String> kept) {
+            Runs.Run last, int number, Set<String> live, Set<String> kept) {
         RunResult.DroppedPart dates = last.result().droppedParts().stream()
                 .filter(earlier -> earlier.part() == number)
                 .findAny()
-                .orElseGet(() -> new RunResult.DroppedPart(number, last.entry().beganAtMillis(), nowMillis));
-        if (Math.max(0, nowMillis - dates.missedAtMillis()) >= keepDropped.toMillis()) {
+                .orElseGet(() -> new RunResult.DroppedPart(number, last.entry().beganAtMillis(), began.latestMillis()));
+        if (Math.max(0, began.earliestMillis() - dates.missedAtMillis()) >= keepDropped.toMillis()) {
             return Futures.completed(Optional.empty());
         }
         CompletableFuture<IndexPart> read = Index.read(backup, last, number, shop)
@@ -334,7 +336,7 @@ public final class Backup implements Source.Sink {
         return read.thenCompose(all -> {
             IndexPart part = Index.only(
                     all,
-                    table -> gone.contains(table.definition().id())
+                    table -> !live.contains(table.definition().id())
                             && !Index.imageOf(table).isHalfRestored());
             if (part.tables().isEmpty()) {
                 return Futures.completed(Optional.empty());
@@ -342,7 +344,7 @@ public final class Backup implements Source.Sink {
             part.tables().forEach(table -> kept.add(table.definition().id()));
             var dropped =
                     new RunResult.DroppedPart(parts.getAndIncrement(), dates.asOfMillis(), dates.missedAtMillis());
-            return DroppedPacks.withoutOthersRows(part, backup, stock, shop)
+            return SharedPacks.withoutOthersRows(part, backup, stock, shop)
                     .exceptionally(failure -> {
                         throw lossOfDropped(Unreadable.from(failure).key(), "holds rows of dropped tables");
                     })
@@ -479,7 +481,8 @@ public final class Backup implements Source.Sink {
                             table.baseRows() + image.rowsOutsideBase(),
                             part));
         }
-        return store(part, partOf(some, packs));
+        return SharedPacks.withoutOthersRows(partOf(some, packs), backup, stock, shop)
+                .thenCompose(own -> store(part, own));
     }
 
     private static IndexPart partOf(List<IndexPart.IndexedTable> tables, Map<String, CompletableFuture<Copy>> packs) {

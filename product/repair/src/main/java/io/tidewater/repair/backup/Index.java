@@ -26,7 +26,16 @@ import java.util.stream.IntStream;
 
 /** Between tables and their entries in a backup's index. */
 final class Index {
+    /** Ends the id in the last entry of a run that has dropped tables. Release 0.3 would refuse a field that said so. */
+    static final String WITH_DROPPED = "+dropped";
+
     private Index() {}
+
+    /** Whether the run has dropped tables that cannot be listed. */
+    static boolean lacksItsNotes(Runs.Run finished) {
+        return finished.entry().id().endsWith(WITH_DROPPED)
+                && finished.result().droppedParts().isEmpty();
+    }
 
     /** With its notes, unless those are lost: the tables that the cluster had can be read without them. */
     static CompletableFuture<Optional<Runs.Run>> lastFinished(ObjectStore backup, Runs runs) {

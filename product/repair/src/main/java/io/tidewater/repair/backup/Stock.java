@@ -58,7 +58,6 @@ final class Stock {
     /** What the last backup needs, until that is sorted out, and then what this run's does. */
     private final Set<Copy> indexed = new HashSet<>();
 
-    private boolean indexIsWhole = true;
     private volatile boolean closed;
 
     /** A version of a base table, all of whose objects are in the backup. */
@@ -78,7 +77,10 @@ final class Stock {
                         .map(folder -> backup.list(folder).thenAcceptAsync(stock::noteListed, shop.background()))
                         .toList())
                 .thenCompose(_ -> Index.lastFinished(backup, runs))
-                .thenCompose(last -> stock.readIndex(last).thenCompose(_ -> stock.sort(last)))
+                .thenCompose(last -> stock.readIndex(last)
+                        // A later run may have deleted that index, whose copies would then look useless.
+                        .thenCompose(_ -> runs.hasEntryAfter(run.number()))
+                        .thenCompose(followed -> followed ? Futures.failed(runs.superseded()) : stock.sort(last)))
                 .thenApply(_ -> stock);
     }
 
@@ -101,13 +103,7 @@ final class Stock {
                         IntStream.range(0, parts).boxed().toList(),
                         number -> Index.read(backup, finished, number, shop)
                                 .thenAccept(part -> noteIndexed(number, part))
-                                .exceptionally(this::noteDamaged))
-                .thenCompose(_ -> backup.find(IndexPart.keyOf(finished.number(), parts)))
-                .thenAccept(further -> further.ifPresent(_ -> noteLostNotes()));
-    }
-
-    private synchronized void noteLostNotes() {
-        indexIsWhole = false;
+                                .exceptionally(this::noteDamaged));
     }
 
     private synchronized void noteIndexed(int number, IndexPart part) {
@@ -123,7 +119,6 @@ final class Stock {
 
     private synchronized @Nullable Void noteDamaged(Throwable failure) {
         unreadableParts.add(Unreadable.from(failure).key());
-        indexIsWhole = false;
         return null;
     }
 
@@ -131,6 +126,8 @@ final class Stock {
         long finished = last.map(Runs.Run::number).orElse(0L);
         var useless = new ArrayList<Copy>();
         synchronized (this) {
+            boolean indexIsWhole = unreadableParts.isEmpty()
+                    && last.filter(Index::lacksItsNotes).isEmpty();
             for (Copy copy : listed) {
                 if (copy.run() <= finished) {
                     if (indexIsWhole && !indexed.contains(copy)) {

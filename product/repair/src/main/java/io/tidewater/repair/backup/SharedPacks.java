@@ -11,20 +11,21 @@ import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/** A pack is shared, so one that stayed for a dropped table's sake would keep rows that other tables have since erased. */
-final class DroppedPacks {
+/** A pack is shared, so one that stayed whole for some tables' sake would keep rows that others have erased. */
+final class SharedPacks {
     private final ObjectStore backup;
     private final Stock stock;
     private final Workshop shop;
     private final Map<Generation.PackRange, Generation.PackRange> moves = new ConcurrentHashMap<>();
 
-    private DroppedPacks(ObjectStore backup, Stock stock, Workshop shop) {
+    private SharedPacks(ObjectStore backup, Stock stock, Workshop shop) {
         this.backup = backup;
         this.stock = stock;
         this.shop = shop;
@@ -33,7 +34,7 @@ final class DroppedPacks {
     /** The same tables, in packs that hold nothing else. Fails as {@link Unreadable}, with the key of a copy. */
     static CompletableFuture<IndexPart> withoutOthersRows(
             IndexPart part, ObjectStore backup, Stock stock, Workshop shop) {
-        var packs = new DroppedPacks(backup, stock, shop);
+        var packs = new SharedPacks(backup, stock, shop);
         Map<String, List<Generation.PackRange>> ranges = part.tables().stream()
                 .flatMap(table -> Index.imageOf(table).ranges().stream())
                 .collect(Collectors.groupingBy(Generation.PackRange::key));
@@ -56,7 +57,7 @@ final class DroppedPacks {
                                 backup.get(pack.key())
                                         .thenApplyAsync(bytes -> join(pack, bytes, ranges), shop.background()))
                         .thenCompose(bytes -> {
-                            String key = LoggedPacks.keyOf(bytes);
+                            String key = keyOf(pack, bytes);
                             long offset = 0;
                             for (Generation.PackRange range : ranges) {
                                 moves.put(range, new Generation.PackRange(key, offset, range.length()));
@@ -64,6 +65,11 @@ final class DroppedPacks {
                             }
                             return stock.add(key, size, bytes);
                         }));
+    }
+
+    /** Equal rows from two packs must not share a range, which a restore gives to only one shard. */
+    private static String keyOf(Copy pack, byte[] cut) {
+        return LoggedPacks.keyOf((pack.original() + LoggedPacks.keyOf(cut)).getBytes(StandardCharsets.UTF_8));
     }
 
     private static byte[] join(Copy pack, byte[] bytes, List<Generation.PackRange> ranges) {
