@@ -11,3 +11,5 @@
 **Test.** `test_an_overtaken_run_deletes_nothing_of_a_backup_that_has_only_dropped_tables` failed before.
 
 **Cost.** One more listing in each run.
+
+The simulator's seed 42006045 found it too: in its trace, a stalled run deleted a dropped table's copy after two later runs had finished. That seed now passes.
