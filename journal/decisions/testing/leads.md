@@ -60,3 +60,5 @@ Independent model-run tests and readings of the code left these suspicions. This
 | A second process at a live node's address switches off the check for copies | Real, fixed but for the first 50 beats | [A second process](../../bugs/control/a-second-process-hid-a-copy.md) |
 | After `restore --yes`, a scan since a position differs from its model by three rows | Did not reproduce with the same seed, in twelve restores. A lost delete gives just that: a delete moves no position, so its rows come back as old ones, which that model took for new | `test_rows_whose_delete_was_lost_are_not_new_at_a_position_from_after_it` |
 | A restored manifest list's bounds name an erased partition | Ruled out. A removal's last snapshot has no manifest with a deleted entry, so no bounds cover one | `test_a_restored_table_names_no_partition_that_had_been_erased` |
+| `restore --from` a cluster cannot see what the nodes' disks show | True, and left. The command needs no node, so the manual says to start every node once first, which stores what its disk shows | by reading |
+| `--dropped N` counts anew after each backup | True, and left. N is a place among the drops, and one run keeps to the table with which it began | by reading |
