@@ -7,6 +7,5 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | placement | A node whose log writes took 0.6 s kept its shards for over 40 s | seen, before and after the fixes to placement |
 | placement | Appends' p99 in `kill-third` was 1.7 to 4.0 s before those fixes, and 3.2 to 4.5 s after | seen, on a crowded machine |
 | Kafka | Behind `Flatten`, a record without a schema that has both `-0.0` and `0.0` is refused | seen |
-| restore | `restore --from` a cluster cannot see what the nodes' disks show. `--dropped N` counts anew after each backup | read |
 | upgrade | In one rolling upgrade two replacements got `schema_conflict` and two repeats 410, probably from nodes of 0.3 | seen once |
 | memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
