@@ -18,4 +18,4 @@ Every other change to the replay in `shard/state` since 0.3.0 was read again, an
 **Cost.** Such a writer's batches are decoded and encoded once more until it is opened again. A batch that was on its way as the rename was logged can still be stored, as on 0.3.
 
 **Tests.** `test_both_releases_replay_a_writer_alike_after_one_of_two_like_names_is_dropped` lost three of four rows in each direction before. `FormerNamesTest` has both sides of the new rule. The retry has no test.
-`test_drawn_replays.py` guards the whole kind: each release writes a log of drawn changes and writes, many of them refused, and the other must replay it to the same state.
+`test_drawn_replays.py` guards the whole kind: each release writes a log of drawn changes and writes, many of them refused, and the other must replay it to the same state. It fails in both directions with this bug put back.
