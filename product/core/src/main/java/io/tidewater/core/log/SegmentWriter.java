@@ -148,8 +148,10 @@ final class SegmentWriter {
     }
 
     private void write(Slot slot, LogObject object, boolean leaves) {
-        var write = new Write(
-                object, Futures.supplyAsync(() -> object.encode(env.level().current()), env.background()), leaves);
+        CompletableFuture<byte[]> encoded = Futures.supplyAsync(
+                        () -> object.encode(env.level().newest()), env.background())
+                .thenCompose(bytes -> LevelGate.pass(env, bytes));
+        var write = new Write(object, encoded, leaves);
         slot.writes.add(write);
         write.bytes().thenAccept(bytes -> store(slot, object.key(), bytes)).exceptionallyAsync(this::broke, env.loop());
     }

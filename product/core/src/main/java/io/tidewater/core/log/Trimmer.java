@@ -4,8 +4,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Chain;
-import io.tidewater.core.format.ClusterFile;
-import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.LogPlace;
@@ -15,7 +13,6 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.store.ObjectStore;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +69,7 @@ public final class Trimmer {
         boolean stayed = folder.equals(trimmedFolder);
         CompletableFuture<Void> done = requireLog(snapshot)
                 .thenApplyAsync(_ -> snapshot.encode(), env.chores())
-                .thenCompose(this::requireLevel)
+                .thenCompose(bytes -> LevelGate.pass(env, bytes))
                 .thenCompose(bytes -> env.store().upload(snapshot.key(), bytes))
                 .thenCompose(_ -> findSpent(folder, cut, stayed ? recent : 0))
                 .thenCompose(this::delete);
@@ -81,21 +78,6 @@ public final class Trimmer {
             trimmedThrough = snapshot.position();
             trimmedFolder = folder;
             searchWholeLog(folder, cut);
-        });
-    }
-
-    /** A node can replay a record of the next level before it hears of that level, so the store has the last word. */
-    private CompletableFuture<byte[]> requireLevel(byte[] snapshot) {
-        int needed = Envelope.versionAt(ByteBuffer.wrap(snapshot));
-        if (needed <= env.level().current()) {
-            return Futures.completed(snapshot);
-        }
-        return ClusterFile.fetch(env.store()).thenApply(cluster -> {
-            if (needed > cluster.level()) {
-                throw new IllegalStateException(
-                        "a snapshot needs level " + needed + ", and the cluster is at " + cluster.level());
-            }
-            return snapshot;
         });
     }
 

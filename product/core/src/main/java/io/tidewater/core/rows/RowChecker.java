@@ -53,8 +53,9 @@ public final class RowChecker {
                     ? checkIfCheap(call, tablet.ref(), known)
                     : null;
         } catch (TidewaterException e) {
-            // An earlier copy may have been stored in another schema.
-            if (e.code() == ErrorCode.BAD_ROWS && known.size() > 1 && goesByNames(call)) {
+            // An earlier copy may have been stored in another schema, or a loss may have given the schema's id to
+            // another.
+            if (e.code() == ErrorCode.BAD_ROWS && known.size() > 1) {
                 return null;
             }
             throw e;

@@ -225,13 +225,32 @@ final class StreamCalls {
             return;
         }
         boolean holds = checked != null && RowChecker.stillHolds(checked, call, known);
-        LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
+        LogRecord.Append record;
+        try {
+            record = holds ? checked : checkOnLoop(call, tablet);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.BAD_ROWS || obstacleToWriter(call, tablet).isEmpty()) {
+                throw e;
+            }
+            // The rows may be good in a schema that an accepted loss undid, along with the writer's token.
+            reply.after(
+                    lookup.confirmed(RowChecker.refOf(call)),
+                    now -> obstacleToWriter(call, now)
+                            .ifPresentOrElse(refused -> reply.succeed(Replies.of(refused)), () -> reply.fail(e)));
+            return;
+        }
         // A batch stays behind its stream's earlier ones, wherever they are.
         if (record == null || decodeQueue.holdsStreamOf(call)) {
             reply.follow(appendSlowly(call, tablet, () -> checker.checkInFull(call, known)));
         } else {
             log(call, record, tablet, reply);
         }
+    }
+
+    private static Optional<Outcome.Refused> obstacleToWriter(Call.Append call, Tablet tablet) {
+        return call.purpose() == null
+                ? tablet.streams().obstacleTo(RowChecker.refOf(call), call.stream(), call.token())
+                : Optional.empty();
     }
 
     private LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {

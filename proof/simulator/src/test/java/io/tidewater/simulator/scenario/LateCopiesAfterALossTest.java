@@ -7,19 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +118,36 @@ class LateCopiesAfterALossTest {
 
             assertThat(story.await(story.client.router().call(open)).stream().token())
                     .isNotEqualTo(lost);
+        }
+    }
+
+    /** The id of its schema has passed to another, in which its rows make no sense. */
+    @Test
+    void aWriterOfALostSchemaHearsThatItsStreamIsGoneAndNotThatItsRowsAreBad() {
+        try (var story = newStory(1, 1)) {
+            String id = story.tablet(0).definition().id();
+            long kept = story.manifest().position();
+            story.await(story.client.addColumn(ORDERS, "lost"));
+            var open = new Call.OpenStream(ORDERS, id, 0, "job", "writer", 0);
+            long lost = story.await(story.client.router().call(open)).stream().token();
+            accept(story, kept, story.manifest().position());
+            story.cluster.machines().forEach(Machine::kill);
+            story.cluster.machines().forEach(Machine::start);
+            story.await(story.client.addColumn(ORDERS, "other"));
+
+            byte[] rows = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, 0, 1));
+            LongFunction<ErrorCode> refusalOf = token -> failureOf(
+                    story,
+                    story.client
+                            .router()
+                            .call(new Call.Append(ORDERS, id, 0, "job", token, 0, 1, 1, null, RowFormat.NATIVE, rows)));
+            assertThat(refusalOf.apply(lost)).isEqualTo(ErrorCode.NO_SUCH_STREAM);
+
+            var again = new Call.OpenStream(ORDERS, id, 0, "job", "successor", 0);
+            long present =
+                    story.await(story.client.router().call(again)).stream().token();
+            assertThat(refusalOf.apply(lost)).isEqualTo(ErrorCode.STREAM_FENCED);
+            assertThat(refusalOf.apply(present)).isEqualTo(ErrorCode.BAD_ROWS);
         }
     }
 

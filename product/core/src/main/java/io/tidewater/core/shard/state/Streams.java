@@ -8,6 +8,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.SavedDigest;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.format.snapshot.StreamEntry.FirstRow;
@@ -290,16 +291,25 @@ public final class Streams {
         return true;
     }
 
+    /** Why a writer that was shown this token can append nothing, if it cannot. */
+    public Optional<Outcome.Refused> obstacleTo(TabletRef tablet, String stream, long token) {
+        LiveStream entry = appendedTo(stream);
+        return entry == null || entry.token() != counterOf(stream, token)
+                ? Optional.of(refuseWriter(tablet, stream, entry != null))
+                : Optional.empty();
+    }
+
+    private static Outcome.Refused refuseWriter(TabletRef tablet, String stream, boolean exists) {
+        return exists
+                ? refuse(ErrorCode.STREAM_FENCED, tablet, stream, "has been opened by another writer")
+                : refuse(ErrorCode.NO_SUCH_STREAM, tablet, stream, "was deleted or never opened");
+    }
+
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
     Verdict append(LogRecord.Append append, long ration, FormerSchemas schemas, RecentBatches recent) {
         LiveStream entry = appendedTo(append.stream());
-        if (entry == null) {
-            return new Refused(
-                    refuse(ErrorCode.NO_SUCH_STREAM, append, append.stream(), "was deleted or never opened"));
-        }
-        if (entry.token() != append.token()) {
-            return new Refused(
-                    refuse(ErrorCode.STREAM_FENCED, append, append.stream(), "has been opened by another writer"));
+        if (entry == null || entry.token() != append.token()) {
+            return new Refused(refuseWriter(append.tablet(), append.stream(), entry != null));
         }
         long end = append.offset() + append.rows();
         if (append.offset() > entry.nextOffset()) {
@@ -476,7 +486,10 @@ public final class Streams {
     }
 
     private static Outcome.Refused refuse(ErrorCode code, LogRecord.OfTablet record, String stream, String why) {
-        return new Outcome.Refused(
-                code, "stream \"" + stream + "\" of " + record.tablet().table() + " " + why);
+        return refuse(code, record.tablet(), stream, why);
+    }
+
+    private static Outcome.Refused refuse(ErrorCode code, TabletRef tablet, String stream, String why) {
+        return new Outcome.Refused(code, "stream \"" + stream + "\" of " + tablet.table() + " " + why);
     }
 }
