@@ -1,5 +1,6 @@
-"""Polars 1.33 takes Arrow's null maps for empty ones."""
+"""Polars 1.33 takes null maps for empty ones, and exports some slices as broken Arrow."""
 
+import ctypes
 from typing import Any
 from uuid import uuid4
 
@@ -7,7 +8,7 @@ import polars
 import pyarrow as pa
 import pytest
 
-from tidewater import Client
+from tidewater import Client, TidewaterError
 
 NODES = 1
 TAGS = pa.map_(pa.string(), pa.string())
@@ -28,3 +29,17 @@ def test_a_null_map_stays_null(tw: Client, monkeypatch: pytest.MonkeyPatch) -> N
 
     assert frame["tags"].null_count() == 1
     assert frame.to_dicts() == wanted.to_dicts()
+
+
+def test_a_broken_slice_of_structs_is_refused(tw: Client) -> None:
+    """Its offset lies beyond its field's values, and a cast of it would abort the process."""
+    sound = pa.record_batch({"c": pa.array([{"text": "a"}] * 2, pa.struct({"text": pa.string_view()}))})
+    # The words of the C interface's ArrowArray, of which the third is the offset and the seventh the children.
+    exported = (ctypes.c_int64 * 10)()
+    sound._export_to_c(ctypes.addressof(exported))
+    (ctypes.c_int64 * 10).from_address(ctypes.c_int64.from_address(exported[6]).value)[2] = 10
+    broken = pa.RecordBatch._import_from_c(ctypes.addressof(exported), sound.schema)
+    table = tw.create_table(f"older.t{uuid4().hex}", {"c": pa.struct({"text": pa.string()})}).name
+
+    with tw.stream(table, "job") as out, pytest.raises(TidewaterError, match=r'column "c".*upgrade'):
+        out.append(pa.Table.from_batches([broken]))

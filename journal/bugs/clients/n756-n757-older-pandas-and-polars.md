@@ -1,4 +1,4 @@
-# N756, N757: Older releases of pandas and Polars lost values
+# N756, N757, N834: Older releases of pandas and Polars lost values
 
 **Found by** an independent model-run test of the clients with other releases of their libraries.
 
@@ -8,5 +8,8 @@
 | Polars 1.33 | `to_polars()` gave a null map as an empty one | That Polars drops a map's nulls as it imports Arrow | If a probe shows that, maps are cast to lists first |
 
 **Tests.** `test_series_index.py` also runs without the export, and `test_older_polars.py` imitates the fault. Both failed first. The finder's scripts pass on the real releases.
+
+**An abort (N834).** A lead of the same test: with pyarrow 21, one append aborted the process. pyarrow was not at fault. Polars 1.33 had exported a slice of structs whose offset lay beyond its field's values.
+Nested columns now get Arrow's quick check of their layout first, and a broken one is refused. `test_a_broken_slice_of_structs_is_refused` has such a column, which aborted the client before.
 
 **Left.** Polars 1.33 raises an error for a `uuid` column.

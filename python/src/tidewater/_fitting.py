@@ -377,6 +377,7 @@ class Fitter:
         if not given.num_rows:
             return []
         self._check_ranges(given.schema)
+        _refuse_broken_columns(given)
         for level, name in _frames.unlike_namesakes(given).items():
             if not self._has(level):
                 why = "the frame's index has this name too, and other values; rename one of them"
@@ -678,6 +679,17 @@ def _endless(limit: str) -> TidewaterError:
 
 def _refusal(number: int, message: str) -> TidewaterError:
     return TidewaterError(ErrorCode.BAD_ROWS, f"row {number + 1}, {message}")
+
+
+def _refuse_broken_columns(table: pa.Table) -> None:
+    """Older Polars exports some slices of structs with wrong offsets, at which Arrow aborts the process."""
+    for at, field in enumerate(table.schema):
+        if field.type.num_fields:
+            try:
+                table.column(at).validate()
+            except pa.ArrowInvalid as broken:
+                why = f"its Arrow data is not valid, so upgrade the library that made it ({broken})"
+                raise TidewaterError(ErrorCode.BAD_ROWS, f'column "{field.name}": {why}') from None
 
 
 def _first_value(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
