@@ -11,6 +11,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -344,9 +345,10 @@ def test_once_knows_a_new_query_however_its_batch_is_written(
     def store(frame: DataFrame, epoch: int) -> None:
         if way in texts:
             return write(frame, once=texts[way].format(epoch)).save(table)
-        rows = frame.select("id") if way == "pooled" else spark.range(1)
         if way == "joined":
-            rows = rows.join(frame, "id")
+            rows = spark.range(2).join(frame, "id")
+        else:
+            rows = frame.select("id") if way == "pooled" else spark.createDataFrame(frame.collect(), "id long")
         save: Any = write(rows, once=f"clicks-{epoch}").save
         with ThreadPoolExecutor() as pool:
             pool.submit(inheritable_thread_target(spark)(save) if way == "inherited" else save, table).result()
@@ -357,7 +359,7 @@ def test_once_knows_a_new_query_however_its_batch_is_written(
 
     failure = ""
     try:
-        run_new_query(spark, tmp_path / "second", store)
+        run_new_query(spark, tmp_path / "second", store, row=1)
     except StreamingQueryException as refusal:
         failure = str(refusal)
     with the_fault():
@@ -376,10 +378,69 @@ def test_once_lets_a_new_query_repeat_a_text_without_the_batchs_id(
         for text in texts:
             write(frame, once=text).save("web.repeated")
 
-    for folder in ("first", "second"):
-        run_new_query(spark, tmp_path / folder, store, batches=2)
+    for row in (0, 1):
+        run_new_query(spark, tmp_path / str(row), store, batches=2, row=row)
 
     assert ids_of(client, "web.repeated") == [0] * len(texts)
+
+
+def test_once_tells_apart_two_queries_that_are_in_the_same_batch(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    """As under Spark Connect, each write has the outer session, and a thread that tells of no query."""
+    secured.create("web.twins", "id long")
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        with ThreadPoolExecutor() as pool:
+            pool.submit(write(spark.range(2).join(frame, "id"), once=f"clicks-{epoch}").save, "web.twins").result()
+
+    def store_and_run_twin(frame: DataFrame, epoch: int) -> None:
+        store(frame, epoch)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(run_new_query, spark, tmp_path / "second", store, row=1).result()
+
+    with pytest.raises(StreamingQueryException, match="from another query"):
+        run_new_query(spark, tmp_path / "first", store_and_run_twin)
+    assert ids_of(client, "web.twins") == [0]
+
+
+def test_once_lets_a_new_query_repeat_any_text_with_the_same_rows(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.same", "id long, tags list<string>")
+    texts = ["run-10", "202701050000", "2027-01-05-10", "2027-01-05_10-30", "year=2027/month=01/day=10", "day-0"]
+
+    def store(tasks: int, _: DataFrame, __: int) -> None:
+        rows = spark.range(4).selectExpr("id", "array(string(id), null) tags").repartition(tasks)
+        for text in texts:
+            write(rows, once=text).save("web.same")
+
+    for tasks in (1, 2):
+        run_new_query(spark, tmp_path / str(tasks), partial(store, tasks))
+
+    assert ids_of(client, "web.same") == sorted([0, 1, 2, 3] * len(texts))
+
+
+def test_once_replays_the_last_batch_but_refuses_a_folder_that_was_put_back(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.rewound", "id long")
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        write(frame, once=f"clicks-{epoch}").save("web.rewound")
+
+    run_new_query(spark, tmp_path, store)
+    shutil.copytree(tmp_path / "checkpoint", tmp_path / "copy")
+    run_new_query(spark, tmp_path, store, batches=3)
+    (tmp_path / "checkpoint/commits/2").unlink()
+    (tmp_path / "checkpoint/commits/.2.crc").unlink(missing_ok=True)
+    run_new_query(spark, tmp_path, store, batches=3)
+
+    shutil.rmtree(tmp_path / "checkpoint")
+    (tmp_path / "copy").rename(tmp_path / "checkpoint")
+    with pytest.raises(StreamingQueryException, match="later ones of this query"):
+        run_new_query(spark, tmp_path, store, batches=4)
+    assert ids_of(client, "web.rewound") == [0, 0, 0]
 
 
 def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries(
@@ -404,10 +465,12 @@ def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_qu
     assert ids_of(client, "web.beside") == [0, 0]
 
 
-def run_new_query(spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None], batches: int = 1) -> None:
+def run_new_query(
+    spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None], batches: int = 1, row: int = 0
+) -> None:
     (folder / "source").mkdir(parents=True, exist_ok=True)
     for batch in range(batches):
-        (folder / f"source/{batch}.json").write_text('{"id": 0}')
+        (folder / f"source/{batch}.json").write_text(json.dumps({"id": row}))
     files = spark.readStream.schema("id long").option("maxFilesPerTrigger", 1).json(str(folder / "source"))
     writer = files.writeStream.foreachBatch(store).trigger(availableNow=True)
     writer.start(checkpointLocation=str(folder / "checkpoint")).awaitTermination()

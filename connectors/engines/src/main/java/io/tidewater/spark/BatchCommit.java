@@ -5,6 +5,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
 import java.util.HashMap;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -28,7 +29,7 @@ record BatchCommit(
 
     @Override
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-        return new Tasks(target, columns, info.numPartitions());
+        return new Tasks(target, columns, info.numPartitions(), once != null);
     }
 
     /** Any number of attempts may stage rows, so Spark need not choose one beforehand. */
@@ -57,6 +58,7 @@ record BatchCommit(
     private void commitOnce(Tidewater client, String text, WriterCommitMessage[] messages) {
         RunningEpoch.Found epochs = RunningEpoch.find();
         Once note = Once.of(text, epochs.own());
+        String digest = Long.toHexString(Tasks.digest(messages) + Objects.hash(text, replace));
         // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
         var holder = new Holder(client, target.table(), note.name());
         var cursors = new HashMap<String, String>();
@@ -71,12 +73,16 @@ record BatchCommit(
         if (earlier == null) {
             holder.publish(
                     Tasks.outputs(messages),
-                    note.addedTo(holder.cursor(), text, epochs.possible()),
+                    note.addedTo(holder.cursor(), text, digest, epochs.possible()),
                     columns.checked(replace, holder.table()));
-        } else if (earlier.isFromAnotherQuery(text, cursors, epochs.possible())) {
+        } else if (earlier.isFromAnotherQuery(text, digest, cursors, epochs.possible())) {
             throw Target.refusal(target + " has the write \"" + text + "\" from another query, as after its"
                     + " checkpoint folder was deleted, so these may be other rows. To store them, change the"
                     + " text, or delete the transaction " + earlier.name());
+        } else if (note.isOvertaken(text, holder.cursor(), epochs.possible())) {
+            throw Target.refusal(target + " has the write \"" + text + "\" and later ones of this query, as after its"
+                    + " checkpoint folder was put back, so these may be other rows. To store them, change the"
+                    + " text, or delete the transaction " + note.name());
         } else {
             LOG.warn("{} already has the write \"{}\", so this one is not stored", target, text);
         }

@@ -38,7 +38,7 @@ record EpochCommits(Target target, Columns columns, String name, Map<String, Str
             throw Target.refusal(
                     "use another trigger, since a continuous one cannot replay an epoch with the same rows");
         }
-        return new Tasks(target, columns, info.numPartitions());
+        return new Tasks(target, columns, info.numPartitions(), false);
     }
 
     @Override

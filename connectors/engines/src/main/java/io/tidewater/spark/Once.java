@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a table notes that it has the write with some text. Most texts get a transaction's name of their own. Those of a query's
  * epochs would use the names up, so they share one, whose cursor has a bit for each. After a blank, a cursor names the query that first wrote
- * a text that holds its epoch's number, or each that may have. Any other text's cursor lists its possible epochs as {@code ;QUERY@7;}.
+ * a text that holds its epoch's number, or each that may have, and then that write's digest. Any other text's cursor lists its possible epochs as {@code ;QUERY@7;}.
  *
  * @param bit is null if the name is this write's alone
  */
@@ -62,16 +62,26 @@ record Once(String name, @Nullable Integer bit) {
         return cursor != null && (bit == null || bitsOf(cursor).get(bit));
     }
 
-    /** A new query counts its epochs from 0 again, so the same text may stand for other rows. */
-    boolean isFromAnotherQuery(String text, Map<String, String> cursors, List<RunningEpoch> epochs) {
+    /** A new query counts its epochs from 0 again, so the same text may stand for other rows, unless its digest is the same too. */
+    boolean isFromAnotherQuery(String text, String digest, Map<String, String> cursors, List<RunningEpoch> epochs) {
         String cursor = Objects.requireNonNull(cursors.get(name));
         String first = queriesOf(cursor);
         if (first != null) {
             List<String> own = queriesThatNumber(text, epochs);
-            return !own.isEmpty() && own.stream().noneMatch(first::contains);
+            return !own.isEmpty() && own.stream().noneMatch(first::contains) && !first.endsWith(" " + digest);
         }
         return epochs.stream().noneMatch(epoch -> cursor.contains(entryOf(epoch)))
                 && epochs.stream().anyMatch(epoch -> wasCounted(text, cursor, epoch, cursors));
+    }
+
+    /** Spark replays only a query's last epoch. One that comes again after a later one may have other input. */
+    boolean isOvertaken(String text, @Nullable String cursor, List<RunningEpoch> epochs) {
+        String first = queriesOf(cursor);
+        return bit != null
+                && cursor != null
+                && first != null
+                && bitsOf(cursor).length() > bit + 1
+                && queriesThatNumber(text, epochs).stream().anyMatch(first::contains);
     }
 
     /** Digits amid others, as in week-05, are an epoch's number if they changed with it in the query that wrote them. */
@@ -92,8 +102,9 @@ record Once(String name, @Nullable Integer bit) {
         return false;
     }
 
-    String addedTo(@Nullable String cursor, String text, List<RunningEpoch> epochs) {
-        String queries = String.join(",", queriesThatNumber(text, epochs));
+    String addedTo(@Nullable String cursor, String text, String digest, List<RunningEpoch> epochs) {
+        List<String> writers = queriesThatNumber(text, epochs);
+        String queries = writers.isEmpty() ? "" : String.join(",", writers) + " " + digest;
         if (bit == null) {
             return queries.isEmpty()
                     ? epochs.stream().map(Once::entryOf).collect(Collectors.joining("", "done", ""))

@@ -5,11 +5,16 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** A query whose {@code foreachBatch} a write may be part of, and the epoch's number. */
 record RunningEpoch(String query, String number) {
@@ -32,13 +37,14 @@ record RunningEpoch(String query, String number) {
     record Found(@Nullable RunningEpoch own, List<RunningEpoch> possible) {}
 
     /**
-     * A batch's frame has a session that is the query's alone. Any other may be written for any query that is in its function, since a
-     * pool's threads lack the query's properties, or keep stale ones.
+     * Rows that are made of a batch tell of its query. Others may be written for any query that is in its function, since a pool's
+     * threads and Spark Connect's lack the query's properties, or keep stale ones.
      */
     static Found find() {
         SparkSession session = SparkSession.active();
         var busy = new ArrayList<RunningEpoch>();
         try {
+            List<Object> origins = sessionsOfInput(session.sparkContext());
             for (StreamExecution query :
                     session.sharedState().activeStreamingQueries().values()) {
                 var execution = query.lastExecution();
@@ -46,7 +52,7 @@ record RunningEpoch(String query, String number) {
                     continue;
                 }
                 var epoch = new RunningEpoch(query.id().toString(), Long.toString(execution.currentBatchId()));
-                if (session.equals(query.sparkSessionForStream())) {
+                if (session.equals(query.sparkSessionForStream()) || origins.contains(query.sparkSessionForStream())) {
                     return new Found(epoch, List.of(epoch));
                 } else if (query.sink() instanceof ForeachBatchSink<?>
                         && query.status().isTriggerActive()) {
@@ -61,6 +67,21 @@ record RunningEpoch(String query, String number) {
         String number = context.getLocalProperty("streaming.sql.batchId");
         RunningEpoch own = query == null || number == null ? null : new RunningEpoch(query, number);
         return new Found(own, own != null && (busy.isEmpty() || busy.contains(own)) ? List.of(own) : busy);
+    }
+
+    /** A batch is a leaf of the write's plan, and holds a session that is its query's alone. */
+    private static List<Object> sessionsOfInput(SparkContext context) {
+        String id = context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
+        QueryExecution write = id == null ? null : SQLExecution.getQueryExecution(Long.parseLong(id));
+        var sessions = new ArrayList<Object>();
+        if (write != null) {
+            for (LogicalPlan leaf : CollectionConverters.asJava(write.analyzed().collectLeaves())) {
+                if (leaf instanceof LogicalRDD batch) {
+                    sessions.add(batch.otherCopyArgs().head());
+                }
+            }
+        }
+        return sessions;
     }
 
     /** Whether a number in the text, outside a date, ends in the epoch's. */

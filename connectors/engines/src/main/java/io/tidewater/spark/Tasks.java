@@ -10,6 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.catalyst.expressions.XXH64;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
@@ -17,15 +20,23 @@ import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory
 import org.jspecify.annotations.Nullable;
 
 /** What runs on the executors. */
-record Tasks(Target target, Columns columns, int count) implements DataWriterFactory, StreamingDataWriterFactory {
+record Tasks(Target target, Columns columns, int count, boolean digests)
+        implements DataWriterFactory, StreamingDataWriterFactory {
     /** Spark's Kryo cannot handle records by itself. */
     @DefaultSerializer(JavaSerializer.class)
-    private record Message(List<TaskOutput> outputs) implements WriterCommitMessage {}
+    private record Message(List<TaskOutput> outputs, long digest) implements WriterCommitMessage {}
 
     static List<TaskOutput> outputs(WriterCommitMessage[] messages) {
         return Arrays.stream(messages)
                 .flatMap(message -> ((Message) message).outputs().stream())
                 .toList();
+    }
+
+    /** The sum of the rows' hashes, which depends neither on their order nor on how tasks share them. */
+    static long digest(WriterCommitMessage[] messages) {
+        return Arrays.stream(messages)
+                .mapToLong(message -> ((Message) message).digest())
+                .sum();
     }
 
     @Override
@@ -42,10 +53,14 @@ record Tasks(Target target, Columns columns, int count) implements DataWriterFac
     private static final class Attempt implements DataWriter<InternalRow> {
         private final Tasks tasks;
         private final Tidewater client;
+        private final @Nullable UnsafeProjection toBytes;
         private @Nullable TaskWriter<SpecializedGetters> writer;
+        private long digest;
 
         Attempt(Tasks tasks) {
             this.tasks = tasks;
+            this.toBytes =
+                    tasks.digests() ? UnsafeProjection.create(tasks.columns().frame()) : null;
             this.client = tasks.target().connect();
         }
 
@@ -55,11 +70,16 @@ record Tasks(Target target, Columns columns, int count) implements DataWriterFac
                 writer = tasks.columns().openWriter(client, tasks.target().table());
             }
             writer.write(row);
+            if (toBytes != null) {
+                UnsafeRow bytes = toBytes.apply(row);
+                digest +=
+                        XXH64.hashUnsafeBytes(bytes.getBaseObject(), bytes.getBaseOffset(), bytes.getSizeInBytes(), 0);
+            }
         }
 
         @Override
         public WriterCommitMessage commit() {
-            return new Message(writer == null ? List.of() : List.of(writer.finish(tasks.count())));
+            return new Message(writer == null ? List.of() : List.of(writer.finish(tasks.count())), digest);
         }
 
         /** Spark closes it next. */
