@@ -194,6 +194,32 @@ class DeletesTest {
     }
 
     @Test
+    void aReplacementByTwoFiltersIsRefused() {
+        node.createTable("gone.twice");
+        node.append("gone.twice", "site", 0, 10);
+        String job = "/v1/tables/gone.twice/transactions/job/";
+        String commit = job + "commit?handle="
+                + node.post(job + "open", "").ok().get("handle").asText();
+
+        assertThat(node.post(commit + "&replace=id%3C5&replace=id%3C2", Http.rows(0, 2))
+                        .code())
+                .isEqualTo("bad_request");
+        assertThat(node.count("gone.twice")).isEqualTo(10);
+    }
+
+    @Test
+    void aDropThatAsksForADryRunIsRefused() {
+        node.createTable("gone.tried");
+        node.append("gone.tried", "site", 0, 1);
+
+        assertThat(node.send("DELETE", "/v1/tables/gone.tried", Http.quoted("{'dry_run': true}"))
+                        .code())
+                .isEqualTo("bad_request");
+        assertThat(node.count("gone.tried")).isOne();
+        node.send("DELETE", "/v1/tables/gone.tried", "{}").ok();
+    }
+
+    @Test
     void aFilterDoesNotPassToAColumnThatHasTakenItsName() {
         tidewater.createTable("gone.renamed", "id long, other long");
         node.append("gone.renamed", "site", Http.quoted("{'id': 1, 'other': 2}"));

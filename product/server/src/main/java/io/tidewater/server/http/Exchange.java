@@ -22,6 +22,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.http.WebSocketInternal;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,9 @@ public final class Exchange implements Requester {
     private static final int SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
     private static final int TIMED_BODY_BYTES = 64 << 10;
+
+    /** Some libraries send these for no body. */
+    private static final Pattern SAYS_NOTHING = Pattern.compile("\\s*+(\\{\\s*+}|null|\"\")?\\s*+");
 
     /** Closing at once on a sender who is still sending would reset the connection before it reads the refusal. */
     private static final Duration LINGER = Duration.ofSeconds(5);
@@ -275,6 +280,13 @@ public final class Exchange implements Requester {
         request.endHandler(_ -> unlessFinished(arriving, () -> {
             cancelBodyTimer();
             body = arriving.join();
+            if (endpoint.method().equals("DELETE")
+                    && !SAYS_NOTHING
+                            .matcher(new String(body, StandardCharsets.ISO_8859_1))
+                            .matches()) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST, "a DELETE takes no body and has no dry run, so nothing was deleted");
+            }
             endpoint.handler().handle(this);
         }));
         if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {

@@ -47,6 +47,14 @@ public final class Parameters {
         return query().getOrDefault(name, List.of()).stream().findFirst().map(Parameters::utf8);
     }
 
+    /** For a parameter of which a second value cannot safely be ignored. */
+    public Optional<String> soleText(String name) {
+        if (Set.copyOf(query().getOrDefault(name, List.of())).size() > 1) {
+            throw bad("give " + name + " only once");
+        }
+        return text(name);
+    }
+
     public Optional<Long> number(String name, long least, long most) {
         return text(name).map(text -> {
             try {

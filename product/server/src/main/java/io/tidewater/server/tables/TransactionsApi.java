@@ -97,7 +97,7 @@ public final class TransactionsApi {
                         "a commit needs the query parameter handle, as opening the transaction gave it")));
         var handle = CommitHandle.parse(writer.right());
         byte[] rows = exchange.takeBody();
-        Optional<String> replace = given.text("replace");
+        Optional<String> replace = given.soleText("replace");
         if (replace.isPresent()) {
             // Senders give an empty file the same bytes as no body at all.
             if (IntStream.range(0, rows.length).allMatch(at -> BLANKS.indexOf(rows[at] & 0xFF) >= 0)) {
