@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
@@ -14,6 +15,7 @@ import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Heartbeats and marks outlive the loss of a shard's folder, and can be read while any one bucket is down. */
 class SpareEvidenceTest {
@@ -103,6 +107,32 @@ class SpareEvidenceTest {
         story.cluster.ownerOf(table, 0).orElseThrow().kill();
 
         assertTakesARowWithin(table, 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N854: a repair's snapshot has no log object to show that the child was served",
+            withExceptions = MultipleFailuresError.class)
+    void soDoesOneThatAcceptLossHasRepaired() {
+        TableName table = createInUpperChildOf("001");
+        Client.Writer writer = story.await(story.client.open(table, "earlier"));
+        story.await(writer.append(1));
+        Manifest child = story.cluster.auditors().history().manifestOf(table, 0);
+        long end = child.position();
+        assertThat(new LostLog(story.cluster).accept(child.shard(), end - 1, end, end))
+                .isTrue();
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().forEach(Machine::start);
+        assertTakesARowWithin(table, 10);
+        cut(1, Fate.FAILS);
+        story.cluster.ownerOf(table, 0).orElseThrow().kill();
+
+        var opened = story.newClient().open(table, "later");
+        story.pass(30);
+        boolean served = opened.isDone();
+        story.cluster.heal();
+        story.await(opened);
+        assertSoftly(fault -> fault.assertThat(served).as("served within 30 s").isTrue());
     }
 
     /** Only the grandparent's log is silent, since with two buckets an outage would hold up the split itself. */
