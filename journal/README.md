@@ -140,7 +140,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The Kafka sink seeks for itself, and checks each table's cursor](decisions/clients/kafka-cursors-decide.md)
 - [A Kafka cursor keeps its gaps, and a commit says where reading began](decisions/clients/kafka-cursors-keep-gaps.md)
 - [The Kafka Connect sink: a stream for each table and partition](decisions/clients/kafka-sink.md)
-- [The Kafka sink reads four things from the worker's private fields](decisions/clients/kafka-sink-looks-into-the-worker.md)
+- [The Kafka sink reads five things from the worker's private fields](decisions/clients/kafka-sink-looks-into-the-worker.md)
+- [The Kafka sink stands before the JSON converter, so that transforms have no defaults to put in](decisions/clients/kafka-transforms-get-no-defaults.md)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
 - [Leads about Kafka, Flink and Spark](decisions/clients/leads-of-connectors.md)
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
@@ -363,6 +364,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N542 and N543: A replacement's filter went too early, or never](bugs/table/n542-filters-went-with-the-wrong-purge.md)
 - [N584: A rolling upgrade lost acknowledged rows, since 0.3 and 0.4 replayed one log differently](bugs/table/n584-two-releases-replay-one-log-differently.md)
 - [N661: Dropping `"city "` beside `city` still stopped a busy writer](bugs/table/n661-the-retry-after-a-drop-never-ran.md)
+- [N731: An abandoned change of retention took effect after its correction had succeeded](bugs/table/n731-an-abandoned-change-outlived-its-correction.md)
+- [N774: An owner that had been cut off put erased rows back in the bucket](bugs/table/n774-a-cut-off-owner-uploaded-erased-rows.md)
+- [N841: After a float was widened, `rows_replaced` gave a filter that missed the replaced rows](bugs/table/n841-a-widened-float-changed-a-filter.md)
+- [N842: A holder whose filter could never hold again was told to try again](bugs/table/n842-a-holder-was-told-to-try-again.md)
+- [N843: A partition field got a second name beside a column that had it in capitals](bugs/table/n843-a-partition-field-got-a-second-name.md)
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [A rename ended a table's expiry until its next look](bugs/table/rename-ends-an-expiry.md)
@@ -651,18 +657,24 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N644: Python's `flush()` could return before the last batch's future was done](bugs/clients/n644-flush-outran-the-last-future.md)
 - [N671, N679: The fix of N566 refused Series of complete dicts](bugs/clients/n671-series-with-a-derived-index-is-refused.md)
 - [N672: A Java thread that closed its writer in `finally` still gave exit 0](bugs/clients/n672-java-thread-with-finally-exits-0.md)
-- [N673: The JVM's exit overtook a thread that a stream's failure was ending](bugs/clients/n673-the-exit-overtakes-a-dying-thread.md)
+- [N673, N795: The JVM's exit overtook a thread that a stream's failure was ending](bugs/clients/n673-the-exit-overtakes-a-dying-thread.md)
 - [N678: A failure that only ended a callback of asyncio's loop gave exit 0](bugs/clients/n678-loop-callback-exits-0.md)
 - [N691: Behind `Flatten` or `InsertField`, the Kafka sink stored a null as its field's default](bugs/clients/n691-kafka-transforms-put-defaults-in.md)
 - [N692: Spark's `once` still skipped a new query's batches from another thread, or if the id followed a digit](bugs/clients/n692-spark-once-from-a-thread.md)
 - [N693: A reset on a Kafka mirror doubles the rows of a partition or table that has had no record there](bugs/clients/n693-kafka-reset-on-a-quiet-mirror.md)
 - [N701: The Kafka sink stored -0.0 as 0.0 in a declared map whose keys are not strings](bugs/clients/n701-kafka-negative-zero-in-pairs.md)
-- [N721: Behind `TimestampConverter`, or inside a null struct, the Kafka sink stores a null as its default](bugs/clients/n721-kafka-null-behind-timestampconverter.md)
-- [N722, N723: Behind a rename, the Kafka sink turned a real 0 into null, or stopped a task that 0.3.0 ran](bugs/clients/n722-kafka-rename-onto-a-used-name.md)
-- [N724: A Spark query with a date for `once` could not run again](bugs/clients/n724-spark-dated-once-refused.md)
-- [N725: Spark's `once` skips a new query's `lookup.join(batch)` that a pool writes](bugs/clients/n725-spark-once-of-a-join-from-a-pool.md)
+- [N721: Behind `TimestampConverter`, or inside a null struct, the Kafka sink stored a null as its default](bugs/clients/n721-kafka-null-behind-timestampconverter.md)
+- [N722, N723, N791: Behind a rename, the Kafka sink turned a real 0 into null, or stopped a task that 0.3.0 ran](bugs/clients/n722-kafka-rename-onto-a-used-name.md)
+- [N724, N793: A Spark query with a date for `once` could not run again](bugs/clients/n724-spark-dated-once-refused.md)
+- [N725, N752: Spark's `once` skipped a new query's batches from a pool, and under Spark Connect](bugs/clients/n725-spark-once-of-a-join-from-a-pool.md)
 - [N726, N727: A Java thread that died of a future's error gave exit 0](bugs/clients/n726-java-thread-that-reads-a-future-exits-0.md)
-- [N728: A Series' text labels were refused, and its text times became null](bugs/clients/n728-series-labels-and-text-times.md)
+- [N728, N792: A Series' text labels were refused, and its text times became null](bugs/clients/n728-series-labels-and-text-times.md)
+- [N751, N754, N755: Three kinds of Kafka JSON passed the sink's checks, and were stored changed](bugs/clients/n751-kafka-json-that-passed-unchecked.md)
+- [N756, N757, N834: Older releases of pandas and Polars lost values](bugs/clients/n756-n757-older-pandas-and-polars.md)
+- [N821, N753: With `consumer.enable.auto.commit=true`, the Kafka sink lost rows in a kill](bugs/clients/n821-kafka-automatic-commits.md)
+- [N822: After a restore to before an unclean election, the Kafka sink missed the records that had reused offsets](bugs/clients/n822-kafka-restore-to-before-an-election.md)
+- [N833: Any reopening of a stream excused a Python worker's loss](bugs/clients/n833-any-reopening-excused-a-python-worker.md)
+- [N861: Spark's `once` skipped batches after a checkpoint folder was put back](bugs/clients/n861-spark-once-after-a-folder-is-put-back.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -739,8 +751,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N562, N677: A tab-separated file of one text column was stored with its index in each value](bugs/loading/n562-one-column-tsv-keeps-its-index.md)
 - [N564: A load left out a pandas index of ids (partly open)](bugs/loading/n564-pandas-index-of-ids-is-dropped.md)
 - [N565: With `--date-order`, a CSV file without a header lost its first row](bugs/loading/n565-headerless-csv-with-date-order.md)
-- [N674, N675: A header of months was refused, and more first rows were lost (partly open)](bugs/loading/n674-n675-months-and-first-rows.md)
+- [N674, N675: A header of months was refused, and more first rows were lost](bugs/loading/n674-n675-months-and-first-rows.md)
 - [N676: A pandas index of ids was still lost in three ways](bugs/loading/n676-index-of-ids-is-still-lost.md)
+- [N831: Spark's default CSV loaded with its backslashes doubled](bugs/loading/n831-sparks-backslashes.md)
+- [N832: A pandas Series in JSON was stored as one row, with a column for each label](bugs/loading/n832-series-in-json-becomes-columns.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -804,6 +818,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N664: New posts got 410 if one bucket's clock was minutes ahead](bugs/server/n664-a-fast-bucket-refused-new-posts.md)
 - [N665: A large commit over HTTP got no reply while its table could not merge](bugs/server/n665-a-stored-commit-got-no-reply.md)
 - [N712: A node with a fast clock stored a held-up post a second time](bugs/server/n712-a-fast-clock-doubled-a-late-post.md)
+- [N794: One `Date` that was far behind got a node's posts refused](bugs/server/n794-one-date-far-behind-refused-posts.md)
+- [N845: A drop ignored its `dry_run`, and a replacement its second filter](bugs/server/n845-ignored-input-removed-rows.md)
+- [N852: A new owner that had not heard of level 4 stopped its shard on a broken invariant](bugs/server/n852-a-new-owner-had-not-heard-of-the-level.md)
+- [N853: After an accepted loss, a writer was told that its good rows were bad](bugs/server/n853-a-lost-schema-made-good-rows-bad.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [K148: posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
@@ -896,7 +914,16 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N653: `restore --table` started over with another table of the same name](bugs/repair/n653-restore-starts-over-with-another-table.md)
 - [N654: A backup deleted a dropped table's only copies if its part of the index was lost](bugs/repair/n654-lost-index-part-then-a-drop.md)
 - [N711: After `accept-loss`, a disk that showed a lost split stopped its node at every start](bugs/repair/n711-lost-split-after-accept-loss.md)
-- [N713: `restore --table --dropped N` does not start over, and calls a whole backup damaged (open)](bugs/repair/n713-a-dropped-tables-restore-does-not-start-over.md)
+- [N713: `restore --table --dropped N` did not start over, and called a whole backup damaged](bugs/repair/n713-a-dropped-tables-restore-does-not-start-over.md)
+- [N771: `backup --keep-dropped 0s` left a dropped table's rows in the backup](bugs/repair/n771-live-table-brings-erased-rows.md)
+- [N772: One backup with a wrong clock erased the dropped tables](bugs/repair/n772-wrong-clock-erases-dropped-tables.md)
+- [N773: An overtaken run deleted every file of a backup that had only dropped tables](bugs/repair/n773-overtaken-run-deletes-dropped-tables.md)
+- [N775: Putting back a lost part of the index during a run erased its dropped tables](bugs/repair/n775-put-back-during-a-run.md)
+- [N776: A backup that lost its notes and its dropped part had those tables' files deleted](bugs/repair/n776-lost-index-erases-dropped-tables.md)
+- [N811: A loss that was accepted in one child excused an older loss in its sibling](bugs/repair/n811-second-accept-loss-excuses-a-sibling.md)
+- [N812: A backup that lost its `stripe` object could be neither restored nor continued](bugs/repair/n812-backup-without-its-stripe.md)
+- [N813: Copying `identity` to a lost `cluster` took an upgraded cluster back to level 3](bugs/repair/n813-copied-identity-lowers-the-level.md)
+- [N854: After `accept-loss`, a split shard cannot change owner while its parent's bucket is down (open)](bugs/repair/n854-a-repaired-child-waits-for-its-parents-bucket.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)
@@ -939,5 +966,6 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N641: no test noticed a client that dialled without a budget](bugs/testing/n641-a-dial-budget-that-no-test-held.md)
 - [N642: the spread fixture sometimes had a row too many in its base tables](bugs/testing/n642-a-fixture-that-was-published-early.md)
 - [N645: the simulator wanted a cursor back from a tablet that had been dropped](bugs/testing/n645-an-empty-batch-of-an-undone-drop.md)
+- [N851: The simulator counted a forgotten stream's rows against a new stream of its name](bugs/testing/n851-a-forgotten-stream-begun-anew.md)
 - [One seed of the simulator gave two histories](bugs/testing/one-seed-two-histories.md)
 - [X36: checkpoints from the command line could not trip the alert for slow ones](bugs/testing/x36-short-polls-hid-slow-checkpoints.md)
