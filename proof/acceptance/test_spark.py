@@ -443,6 +443,44 @@ def test_once_replays_the_last_batch_but_refuses_a_folder_that_was_put_back(
     assert ids_of(client, "web.rewound") == [0, 0, 0]
 
 
+@known("N861, N725: nothing tells these from a rightful repeat")
+@pytest.mark.parametrize("way", ["one_behind", "unnamed", "collected_twins"])
+def test_once_stores_or_refuses_new_rows_that_look_like_a_repeat(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, way: str
+) -> None:
+    table = f"web.{way}"
+    secured.create(table, "id long")
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        rows = spark.createDataFrame(frame.collect(), "id long")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(write(rows, once=f"clicks-{epoch}").save, table).result()
+
+    def store_and_run_twin(frame: DataFrame, epoch: int) -> None:
+        store(frame, epoch)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(run_new_query, spark, tmp_path / "twin", store, row=1).result()
+
+    if way == "one_behind":
+        run_new_query(spark, tmp_path, store)
+        for log in ("commits", "offsets", "sources"):
+            shutil.rmtree(tmp_path / "checkpoint" / log)
+    elif way == "unnamed":
+        # Like each write of 0.3, it notes no query.
+        write(spark.range(1), once="clicks-0").save(table)
+
+    try:
+        if way == "collected_twins":
+            run_new_query(spark, tmp_path, store_and_run_twin)
+        else:
+            run_new_query(spark, tmp_path, store, row=1)
+    except StreamingQueryException as refusal:
+        assert "may be other rows" in str(refusal)
+    else:
+        with the_fault():
+            assert ids_of(client, table) == [0, 1]
+
+
 def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:

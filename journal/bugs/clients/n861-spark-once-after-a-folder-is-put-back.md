@@ -11,3 +11,4 @@ An independent model-run test of the clients suspected it from reading, and a te
 **Cost.** It fails even if the batches are the same again.
 
 **Open.** A folder that is one batch behind looks like a replay, whose rows may rightly differ. Texts with a name of their own, such as those that 0.3 stored, have no order to check.
+Those of 0.3 name no query either, so a new query is skipped at them. `test_once_stores_or_refuses_new_rows_that_look_like_a_repeat` is expected to fail.
