@@ -10,8 +10,7 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | upgrade | In one rolling upgrade two replacements got `schema_conflict` and two repeats 410, probably from nodes of 0.3 | seen once |
 | memory | The soak's live heap went 154, 153, 164 and 169 MiB | seen |
 | replacing | `Replacer` checks `allow-replace` before its turn, so a writer's replacement can land just after the rule is turned off | read |
-| deleting | The collectors of parts and of trash believe one wrong `Date` that is ahead. Parts would go early if it were over 7 days out | read |
-| filters | `Filter.renamed` can join a name to a keyword where the text has no blank, as in `not"a b"` | read |
+| deleting | The collector of parts believes one `Date` that is over 7 days ahead, and their commit would then fail with `no_such_part`. The trash needs the node's clock to agree | read |
 | stalls | On starved cores, a delete had not ended after 150 s under extreme settings, and a checkpoint on MinIO took 146 s under overlapping faults | seen once each |
 | placement | An owner that asks again and again for its log to be read ahead could hold up a real takeover while memory is full | read |
 | restore | `restore --yes` stops at a damaged `cluster`, `identity`, `stripe` or `buckets/N`, though it copes with most of them missing | seen |

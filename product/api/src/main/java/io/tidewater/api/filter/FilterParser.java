@@ -73,8 +73,9 @@ final class FilterParser {
             int end = mention.start
                     + text.substring(mention.start, mention.end).stripTrailing().length();
             if (mention.asDouble == null && !name.equals(old)) {
-                restated.replace(
-                        mention.start, end, name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name));
+                String written = name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name);
+                // Only quotes may have kept the old name apart from a keyword.
+                restated.replace(mention.start, end, gapAt(text, mention.start - 1) + written + gapAt(text, end));
             } else if (mention.asDouble != null
                     && valuesToo
                     && column.filter(same -> same.type().equals(Type.DOUBLE)).isPresent()) {
@@ -82,6 +83,10 @@ final class FilterParser {
             }
         }
         return restated.toString();
+    }
+
+    private static String gapAt(String text, int index) {
+        return index >= 0 && index < text.length() && Character.isLetter(text.charAt(index)) ? " " : "";
     }
 
     private Filter or(int depth) {

@@ -154,4 +154,13 @@ class FilterTest {
                         .rowCount())
                 .isEqualTo(2);
     }
+
+    @Test
+    void aNewNameStaysApartFromTheKeywordsBesideIt() {
+        Schema then = Schema.parse("\"page url\" string, noturl string");
+        Schema now = Schema.parse("url string, noturl string");
+
+        assertThat(Filter.renamed("not\"page url\"='a' or\"page url\"is null", then, now))
+                .isEqualTo("not url='a' or url is null");
+    }
 }
