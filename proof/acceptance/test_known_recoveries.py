@@ -27,9 +27,12 @@ def test_a_backup_holds_the_inputs_of_busy_jobs_that_feed_each_other(frail: Frai
     def run_them_after_each_reading(request: StoreRequest) -> None:
         if request.method == "PUT" and "/vault/index/" in request.path:
             with one_at_a_time:
-                run_both_jobs()
+                # A slow upload is sent again. If each copy ran the jobs, they would queue until the backup gave up.
+                if request.path not in parts:
+                    parts.add(request.path)
+                    run_both_jobs()
 
-    one_at_a_time = threading.Lock()
+    one_at_a_time, parts = threading.Lock(), set[str]()
     with connect(frail) as client:
         run_both_jobs()
         frail.proxy.mischief = run_them_after_each_reading

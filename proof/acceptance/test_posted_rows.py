@@ -168,6 +168,8 @@ def test_a_new_post_is_taken_though_the_stores_last_date_was_far_behind(
     del frail.urls[1]
     frail.start_nodes("--sweep-interval=100ms")
     frail.run("table", "create", TABLE, "--columns", "id long")
+    have_the_node_hear(0)
+    time.sleep(2)  # It notes the time once a second, and must have noted a right one.
     have_the_node_hear(-480)
     frail.proxy.mischief = mend_during_the_look_up
 

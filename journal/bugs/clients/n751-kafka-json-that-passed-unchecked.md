@@ -9,6 +9,7 @@
 | N755 | One number such as `01067` lost its zero, and let the record's other numbers be wrapped and rounded | The converter takes leading zeros. The sink's parser did not, and took the record for another format | The parser takes them, and the number keeps them in a string column |
 
 **Tests.** `SinkTest.aNumberWithLeadingZerosKeepsItsDigitsAndItsRecordIsChecked`, three cases of `aValueThatMisfitsItsRecordsOwnSchemaIsRefused`, and `test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do` for `schema.content`.
+An independent review took the fixes out afterwards. The four Java cases then refused nothing, and the real worker stored 7 for a null, and both bad records.
 
 **Cost.** A producer whose payload has more than its own schema now stops the task, or fills the dead-letter topic. `schema.content` is the operator's choice, so it may leave members out, unless only their letter case differs.
 A declared `float` is still rounded to one, and a `Decimal` sent as text is Base64, as those types say.

@@ -8,6 +8,6 @@
 
 **Rejected.** Going back to the tables' cursors after such a commit, which would undo every real skip. And switching the consumer's commits off in its private state, which differs by release and protocol.
 
-**Test.** `test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do`.
+**Test.** `test_kafka.py::test_the_sink_sees_what_the_workers_converter_and_transforms_do`. An independent review took the refusal out, and the test failed at its wait for it.
 
 **Cost.** Such a connector ran under 0.3.0, and now needs one more line. Connect's own default is off.

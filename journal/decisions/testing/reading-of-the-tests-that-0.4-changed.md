@@ -54,3 +54,29 @@ K155's jar was not built again. 0.3.0's own test asserted that the jar had the p
 | one node after another loses its shards (K128) | None can be expected to fail: `CascadeTest` is the only version that fits one machine, and it passes |
 | waits on a crowded machine (K135) | None. The cause is unknown, and a test could not tell it from its own machine |
 | 30,000 creates hung (K130), and a check failed on separate machines (K119) | None. Each happened once and left no record, so there is nothing to assert |
+
+## The last changes
+
+Another independent model-run review read the tests that were changed after 817b74dc.
+
+| test | verdict | why |
+| --- | --- | --- |
+| `RestoreAuditor` (N851) | looser, and right | The manual lets a forgotten stream begin anew. That needs a loss in the stream, a stand-in and a later writer, and offset and cursor must still match exactly |
+| the history judge (N550) | stricter | A refused checkpoint is excused only if its ticket had no origin |
+| mutations R02 and R04 | sound | The same edits, on the lines that now decide. They were read, not run |
+| `SinkTest`'s transforms, now `ExactConverterTest` | sound, **one case put back** | Every chain is there, in Connect's own loop. Those that expected a refusal expect the right row, as the manual now says. Predicates need no case, since the sink no longer reads the transforms' settings. Nothing showed any more that a connector may name a converter that keeps nulls, which is the way out if the worker hides its own |
+| `SinkTest`, N693 | stricter | The old case is an ordinary test, and the expected failure is what is left |
+| `test_kafka.py` | stricter | The null now passes through the transforms, and the values are compared |
+| `test_spark.py` | sound | The second query has other rows, since the manual now lets it repeat the same ones. A new test holds that |
+| `test_cut_arrow.py`, `TokensAndTlsTest`, `test_shell_jobs.py` | sound | A replacement by no bytes is refused, as the manual says. The delete by no parts is still shown, and so are empty parts without `--replace` |
+| `test_load_choices.py` | stricter | Two expected failures are ordinary tests. The refusal needs a table with another column, since the old file now loads |
+| `test_logged_errors.py` | stricter | Reopening counts only with the cursor, and a new case holds that it does not without |
+| `test_known_restores.py`, `test_known_recoveries.py`, `TornRestoreTest` | sound | N713's and X43's cases moved with all their assertions. N583's needs 0.3's command, since today's refuses the name |
+| `DrawnRepeatsTest`, `DeletesTest`, `test_series_index.py` | stricter | One excuse is gone, and the others have more cases |
+
+The new tests were read for chance failures. Two set-ups were mended, though neither had been seen to fail.
+
+| test | risk | now |
+| --- | --- | --- |
+| `…busy_jobs_that_feed_each_other` | Each copy of a slow upload ran both jobs, in turn, so on a crowded machine they could queue until the backup gave up | They run once for each object |
+| `…last_date_was_far_behind` | On a fast machine, the wrong date could come before the node had noted any right one | It waits for that |

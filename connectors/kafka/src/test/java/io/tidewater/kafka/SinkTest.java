@@ -790,6 +790,18 @@ class SinkTest {
                 .contains("offset 2", SinkSettings.REPLACE_NULL);
     }
 
+    @Test
+    void butNotOnceTheConnectorNamesAConverterThatKeepsNulls() {
+        topic.hidesConverter = true;
+        String keepsNulls = SinkSettings.REPLACE_NULL + "=false";
+        writeDeclared("{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}", "'id': 0, 'a': null");
+
+        assertThatThrownBy(worker(keepsNulls)::catchUp).hasStackTraceContaining("name value.converter");
+        worker(keepsNulls, "value.converter=JsonConverter").catchUp();
+
+        assertThat(client.scan(table).readAll().row(0).values()).hasToString("[0, null]");
+    }
+
     private void writeDeclared(String fields, String payload) {
         byte[] bytes =
                 "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'}, %s]}, 'payload': {%s}}"
