@@ -21,6 +21,7 @@ import tidewater
 from pyspark import TaskContext, inheritable_thread_target
 from pyspark.errors import StreamingQueryException
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
+from pyspark.sql.datasource import DataSource, SimpleDataSourceStreamReader
 
 from conftest import running
 from engines import EVERY_TYPE, FULL_ROW, NULL_ROW, ids_of, recipe, rows_of
@@ -479,6 +480,44 @@ def test_once_stores_or_refuses_new_rows_that_look_like_a_repeat(
     else:
         with the_fault():
             assert ids_of(client, table) == [0, 1]
+
+
+def test_once_takes_no_query_that_waits_for_input_for_the_writer(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.waiting", "id long")
+
+    class OneRow(SimpleDataSourceStreamReader):
+        def initialOffset(self) -> dict[str, int]:
+            return {"rows": 0}
+
+        def read(self, start: dict[str, int]) -> Any:
+            while start["rows"] and not (tmp_path / "done").exists():
+                (tmp_path / "waiting").touch()
+                time.sleep(0.1)
+            return iter([] if start["rows"] else [(0,)]), {"rows": 1}
+
+    class Quiet(DataSource):
+        def simpleStreamReader(self, schema: Any) -> OneRow:
+            return OneRow()
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        rows = spark.createDataFrame(frame.collect(), "id long")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(write(rows, once=f"clicks-{epoch}").save, "web.waiting").result()
+
+    spark.dataSource.register(Quiet)
+    writer = spark.readStream.format("Quiet").schema("id long").load().writeStream.foreachBatch(lambda *_: None)
+    quiet = writer.start(checkpointLocation=str(tmp_path / "quiet"))
+    try:
+        wait_until((tmp_path / "waiting").exists, "the other query's first batch")
+        run_new_query(spark, tmp_path / "first", store)
+        with pytest.raises(StreamingQueryException, match="from another query"):
+            run_new_query(spark, tmp_path / "second", store, row=1)
+    finally:
+        (tmp_path / "done").touch()
+        quiet.stop()
+    assert ids_of(client, "web.waiting") == [0]
 
 
 def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries(

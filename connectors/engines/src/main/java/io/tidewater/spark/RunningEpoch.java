@@ -55,7 +55,8 @@ record RunningEpoch(String query, String number) {
                 if (session.equals(query.sparkSessionForStream()) || origins.contains(query.sparkSessionForStream())) {
                     return new Found(epoch, List.of(epoch));
                 } else if (query.sink() instanceof ForeachBatchSink<?>
-                        && query.status().isTriggerActive()) {
+                        && query.commitLog().get(execution.currentBatchId()).isEmpty()) {
+                    // A query that waits for input has committed its last batch.
                     busy.add(epoch);
                 }
             }
