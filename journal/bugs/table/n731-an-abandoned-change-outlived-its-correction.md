@@ -6,7 +6,7 @@
 
 **Cause.** A change goes on when its caller has gone. One that equals the present definition was answered without waiting for it.
 
-**Fix.** A table's changes take turns at its home, each to its end. The correction so waits, and then gets `commit_forgotten` if the first was made, as any other value did. This holds for every rule. A namespace's change already waited, since it is only a log record.
+**Fix.** A table's changes first took turns at its home, which [wedged a busy table](../server/n901-changes-that-took-turns-wedged-a-table.md). Now one that overlaps earlier ones is worked out again after them. The correction so waits, and then gets `commit_forgotten` if the first was made, as any other value did. This holds for every rule. A namespace's change already waited, since it is only a log record.
 
 **Test.** `CorrectedRulesTest.theCorrectionDoesNotSucceedWhileTheMistakeCanStillTakeEffect` failed first.
 

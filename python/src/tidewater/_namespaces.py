@@ -59,15 +59,18 @@ class Namespaces:
                 if field["type"] in _TIME_TYPES
             }
             column, own = times.get(usual.column.lower()), Retention.of_table(read)
-            if column is None or own == replace(usual, column=column) or (own and not overwrite):
+            if column is None or (own and not overwrite):
                 return None
+            # It may have another change under way even so. Setting what it has waits for that.
+            has_it = own == replace(usual, column=column)
             try:
                 await tables.change_as_read(read, {"kind": "set_retention", "retention": usual.to_message()}, dry_run)
             except TidewaterError as refusal:
                 if refusal.code not in (ErrorCode.COMMIT_FORGOTTEN, ErrorCode.SCHEMA_CONFLICT):
                     raise
-                return name, False  # Its retention or its column has changed since it was read.
-            return name, True
+                # Its retention or its column has changed since it was read.
+                return await apply(name) if has_it else (name, False)
+            return None if has_it else (name, True)
 
         return dict(filter(None, await for_each(await self.tables(namespace), apply)))
 

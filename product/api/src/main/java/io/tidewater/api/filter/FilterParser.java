@@ -74,15 +74,19 @@ final class FilterParser {
                     + text.substring(mention.start, mention.end).stripTrailing().length();
             if (mention.asDouble == null && !name.equals(old)) {
                 String written = name.equalsIgnoreCase("not") ? '"' + name + '"' : Lexer.quoteName(name);
-                // Only quotes may have kept the old name apart from a keyword.
-                restated.replace(mention.start, end, gapAt(text, mention.start - 1) + written + gapAt(text, end));
+                restated.replace(mention.start, end, apart(written, text, mention.start, end));
             } else if (mention.asDouble != null
                     && valuesToo
                     && column.filter(same -> same.type().equals(Type.DOUBLE)).isPresent()) {
-                restated.replace(mention.start, end, mention.asDouble);
+                restated.replace(mention.start, end, apart(mention.asDouble, text, mention.start, end));
             }
         }
         return restated.toString();
+    }
+
+    /** Only quotes may have kept what stood there apart from a keyword. */
+    private static String apart(String word, String text, int start, int end) {
+        return gapAt(text, start - 1) + word + gapAt(text, end);
     }
 
     private static String gapAt(String text, int index) {

@@ -163,4 +163,10 @@ class FilterTest {
         assertThat(Filter.renamed("not\"page url\"='a' or\"page url\"is null", then, now))
                 .isEqualTo("not url='a' or url is null");
     }
+
+    @Test
+    void soDoesAWidenedFloatsValue() {
+        assertThat(Filter.restated("f between'0.1'and'0.3'", Schema.parse("f float"), Schema.parse("f double")))
+                .isEqualTo("f between 0.10000000149011612 and 0.30000001192092896");
+    }
 }

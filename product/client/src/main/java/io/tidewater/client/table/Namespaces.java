@@ -8,6 +8,7 @@ import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -75,19 +76,30 @@ public final class Namespaces {
                                 ErrorCode.BAD_REQUEST, "namespace " + namespace + " has no default retention");
                     }
                     return operation
-                            .adopt(tables.forEachIn(namespace, tables::describe))
+                            .adopt(tables.forEachIn(namespace, name -> ifDue(operation, name, usual, overwrite)))
                             .thenApply(all -> new RetentionPlan(
                                     usual,
-                                    all.stream()
-                                            .map(Reply.Table::definition)
-                                            .filter(table -> usual.fits(table.schema()))
-                                            .filter(table -> table.rules().retention() == null
-                                                    || (overwrite
-                                                            && !usual.boundTo(table.schema())
-                                                                    .equals(table.rules()
-                                                                            .retention())))
-                                            .toList()));
+                                    all.stream().flatMap(Optional::stream).toList()));
                 }));
+    }
+
+    /** A table that seems to have the default may have another change under way. Setting what it has waits for that. */
+    private CompletableFuture<Optional<TableDefinition>> ifDue(
+            Caller caller, TableName name, Retention.ByName usual, boolean overwrite) {
+        return tables.describe(name).thenCompose(described -> {
+            TableDefinition table = described.definition();
+            Retention own = table.rules().retention();
+            if (!usual.fits(table.schema()) || (own != null && !overwrite)) {
+                return Futures.completed(Optional.empty());
+            }
+            if (!usual.boundTo(table.schema()).equals(own)) {
+                return Futures.completed(Optional.of(table));
+            }
+            return changeUnlessOvertaken(caller, table, new DefinitionChange.SetRetention(usual))
+                    .thenCompose(settled -> settled.isPresent()
+                            ? Futures.completed(Optional.empty())
+                            : ifDue(caller, name, usual, true));
+        });
     }
 
     /**

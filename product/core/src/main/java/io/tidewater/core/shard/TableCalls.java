@@ -47,8 +47,8 @@ final class TableCalls {
     private final PublishWaiters waiters;
     private final Reinstaller reinstaller;
 
-    /** For each table that is being changed: completes once its latest change has ended. */
-    private final Map<TableName, CompletableFuture<Void>> lastChanges = new HashMap<>();
+    /** By the id of each table that is being changed: completes once all its changes so far have been tried. */
+    private final Map<String, CompletableFuture<Void>> changesUnderWay = new HashMap<>();
 
     TableCalls(
             ShardContext context,
@@ -200,25 +200,26 @@ final class TableCalls {
                 ? lookup.confirmed(ref)
                         .thenApply(home ->
                                 new Reply.Table(change.apply(home), home.home().base(), views.receipt(home)))
-                : inTurn(call.table(), () -> redefine(ref, change));
+                : afterEarlierChanges(call.tableId(), () -> redefine(ref, change));
     }
 
     /**
      * A change goes on when its caller has gone. One that sets the old value again would find nothing to do meanwhile, and succeed,
-     * and the first would then take effect after all.
+     * and the first would then take effect after all. So a change that overlaps earlier ones is worked out again once they have ended.
+     * None waits before its first try, since those that run together share their writes to the log.
      */
-    private CompletableFuture<Reply> inTurn(TableName table, Supplier<CompletableFuture<Reply>> change) {
-        CompletableFuture<Void> ended = Futures.pending();
-        CompletableFuture<Void> before = lastChanges.put(table, ended);
-        CompletableFuture<Reply> reply = before == null
-                ? Futures.done().thenCompose(_ -> change.get())
-                : before.thenComposeAsync(_ -> change.get(), context.env().loop());
+    private CompletableFuture<Reply> afterEarlierChanges(String tableId, Supplier<CompletableFuture<Reply>> change) {
+        var loop = context.env().loop();
+        CompletableFuture<Void> earlier = changesUnderWay.get(tableId);
+        CompletableFuture<Reply> first = Futures.done().thenCompose(_ -> change.get());
+        CompletableFuture<Void> tried = first.handle((_, _) -> null);
+        CompletableFuture<Void> all = earlier == null ? tried : tried.thenComposeAsync(_ -> earlier, loop);
+        changesUnderWay.put(tableId, all);
+        all.thenRun(() -> changesUnderWay.remove(tableId, all));
         // A copy, because a caller that goes away cancels its future.
-        return reply.whenComplete((_, _) -> {
-                    lastChanges.remove(table, ended);
-                    ended.complete(null);
-                })
-                .copy();
+        return earlier == null
+                ? first.copy()
+                : first.thenCompose(_ -> earlier).thenComposeAsync(_ -> change.get(), loop);
     }
 
     /**

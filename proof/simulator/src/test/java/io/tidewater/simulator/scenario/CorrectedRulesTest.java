@@ -1,13 +1,23 @@
 package io.tidewater.simulator.scenario;
 
+import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.table.Namespaces;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.lake.ToyLake;
+import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -46,6 +56,60 @@ class CorrectedRulesTest {
         story.await(story.ask(story.owner(), mistake));
 
         assertSoftly(fault -> fault.assertThat(isAllowed()).isFalse());
+    }
+
+    @Test
+    void changesThatChangeNothingShareTheirWritesToTheLog() {
+        long before = story.manifest().position();
+
+        story.await(Futures.all(Stream.generate(() -> story.ask(story.owner(), allowing(false)))
+                .limit(300)
+                .toList()));
+
+        assertThat(story.manifest().position() - before).isLessThan(30);
+    }
+
+    @Test
+    void aDroppedTablesStuckChangeHoldsUpNoNewTableOfItsName() {
+        TableDefinition first = story.tablet(0).definition();
+        var metadata = story.hold(Story.uploading(ToyLake.METADATA_SUFFIX)
+                .and(request -> request.key().startsWith(TableFolders.of(first).stem())));
+        var stuck = story.ask(story.owner(), allowing(true));
+        story.untilHit(metadata);
+        story.await(story.client.drop(ORDERS));
+        story.await(story.client.createTable(ORDERS, 1));
+
+        var change = story.ask(story.owner(), allowing(true));
+        story.pass(2);
+
+        assertThat(stuck).isNotDone();
+        assertThat(change).isCompletedWithValueMatching(Reply.Table.class::isInstance);
+    }
+
+    @Test
+    void aDefaultThatIsAppliedAgainOverwritesAMistakeThatWasUnderWay() {
+        var events = new TableName("shop", "events");
+        var namespaces = new Namespaces(story.client.router(), story.client.host());
+        var meant = new Retention.ByName("at", Duration.ofDays(30).toMillis());
+        story.await(namespaces.setDefaultRetention("shop", meant));
+        TableDefinition table = story.await(story.client.createTable(events, Rows.TIMED_SCHEMA, 1));
+        assertThat(table.rules().retention()).isNotNull();
+        var metadata = story.hold(Story.uploading(ToyLake.METADATA_SUFFIX));
+        var mistake =
+                story.client.change(events, new DefinitionChange.SetRetention(new Retention.ByName("at", 30_000)));
+        story.untilHit(metadata);
+
+        var correction = namespaces.planRetention("shop", true).thenCompose(namespaces::apply);
+        story.pass(2);
+        metadata.lift();
+        story.await(correction);
+        story.await(mistake.exceptionally(_ -> null));
+
+        assertThat(story.await(story.client.router().call(new Call.DescribeTable(events)))
+                        .definition()
+                        .rules()
+                        .retention())
+                .isEqualTo(table.rules().retention());
     }
 
     private Call<?> allowing(boolean allowed) {
