@@ -116,12 +116,13 @@ def test_a_backup_holds_a_jobs_input_that_was_made_while_it_ran(frail: FrailClus
     def copies_the_neighbour(request: StoreRequest) -> bool:
         return request.method == "PUT" and "/logged/" in request.path
 
-    with paused_at(frail, copies_the_neighbour, "backup", "--to", VAULT) as backup:
+    # Commands start slowly on a crowded machine, and a backup that is paused for 30 s gives up on the store.
+    with connect(frail) as client, paused_at(frail, copies_the_neighbour, "backup", "--to", VAULT) as backup:
         if formerly != "absent":
-            frail.run("table", "drop", TABLE, "--yes")
-        create(frail)
+            client.drop_table(TABLE)
+        client.create_table(TABLE, {"note": "string"})
         Writer(frail).append("input")
-        with connect(frail) as client, client.transaction("job.output", "job") as out:
+        with client.transaction("job.output", "job") as out:
             out.commit(client.checkpoint(TABLE).position)
     errors = backup.communicate(timeout=PATIENCE_S)[1]
     assert backup.returncode == 0, errors

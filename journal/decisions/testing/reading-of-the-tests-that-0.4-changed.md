@@ -74,9 +74,10 @@ Another independent model-run review read the tests that were changed after 817b
 | `test_known_restores.py`, `test_known_recoveries.py`, `TornRestoreTest` | sound | N713's and X43's cases moved with all their assertions. N583's needs 0.3's command, since today's refuses the name |
 | `DrawnRepeatsTest`, `DeletesTest`, `test_series_index.py` | stricter | One excuse is gone, and the others have more cases |
 
-The new tests were read for chance failures. Two set-ups were mended, though neither had been seen to fail.
+The new tests were read for chance failures. Three set-ups were mended, though none had been seen to fail.
 
 | test | risk | now |
 | --- | --- | --- |
 | `…busy_jobs_that_feed_each_other` | Each copy of a slow upload ran both jobs, in turn, so on a crowded machine they could queue until the backup gave up | They run once for each object |
 | `…last_date_was_far_behind` | On a fast machine, the wrong date could come before the node had noted any right one | It waits for that |
+| `…input_that_was_made_while_it_ran` | Three commands ran while the backup was paused, and its requests have only 30 s | The client makes those calls |
