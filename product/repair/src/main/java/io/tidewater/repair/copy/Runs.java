@@ -6,10 +6,12 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
+import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.store.ObjectStore;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -66,13 +68,29 @@ public final class Runs {
                 if (newest > last) {
                     return finishedThrough(newest, newest);
                 }
-                if (found.isEmpty()) {
-                    throw new TidewaterException(
-                            ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
-                }
-                return Futures.completed(found);
+                return found.isPresent()
+                        ? Futures.completed(found)
+                        : requireNoEndAt(number).thenCompose(_ -> finishedThrough(number - 1, last));
             });
         });
+    }
+
+    /** A lost entry that finished a run has left that run's index, or deleted the entry before it. */
+    private CompletableFuture<Void> requireNoEndAt(long number) {
+        return read(number - 1).thenAcceptBoth(store.list(IndexPart.keysOf(number - 1), "", 1), (before, index) -> {
+            if (before.isEmpty() || !index.isEmpty()) {
+                throw new TidewaterException(
+                        ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
+            }
+        });
+    }
+
+    /** The keys of the entries, oldest first. */
+    public CompletableFuture<List<String>> keys() {
+        return store.list(folder)
+                .thenApply(keys -> keys.stream()
+                        .filter(key -> key.matches(folder + "\\d{12}"))
+                        .toList());
     }
 
     public CompletableFuture<Optional<Run>> read(long number) {

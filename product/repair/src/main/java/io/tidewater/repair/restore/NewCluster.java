@@ -9,6 +9,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.RunEntry;
+import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
@@ -67,6 +68,14 @@ final class NewCluster {
 
     long createdAtMillis() {
         return first.beganAtMillis();
+    }
+
+    /** By the store's clock, as the nodes will tell the time. */
+    long nowMillis() {
+        long own = shop.loop().wallMillis();
+        return store.storeTime(Runs.OF_A_RESTORE)
+                .map(time -> time.nearestTo(own))
+                .orElse(own);
     }
 
     /** With an id of its own, so that no token, ticket or call of the old cluster names it. */

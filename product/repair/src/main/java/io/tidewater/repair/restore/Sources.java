@@ -13,6 +13,7 @@ import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.repair.backup.BackupSource;
 import io.tidewater.repair.copy.ClusterSource;
@@ -78,8 +79,12 @@ public final class Sources {
             return backup.get();
         }
         int count = countFirstBuckets(given);
-        ClusterFile file = first.get(Keys.CLUSTER)
+        Optional<byte[]> stored = first.get(Keys.CLUSTER);
+        ClusterFile file = ifSound(stored)
                 .map(ClusterFile::read)
+                .or(() -> identityIn(first).map(Identity::cluster))
+                // With nothing to stand in for it, the damage is what to report.
+                .or(() -> stored.map(ClusterFile::read))
                 .or(() -> Identity.in(first).map(Identity::cluster))
                 .orElseThrow(() -> first.unfit("holds neither a backup nor a cluster"));
         requireOfOneCluster(given);
@@ -102,7 +107,7 @@ public final class Sources {
                 added.put(store.buckets().added().get(number - count), given.get(number));
             }
         }
-        Identity.in(first).ifPresent(identity -> store.buckets().identify(identity.id()));
+        identityIn(first).ifPresent(identity -> store.buckets().identify(identity.id()));
         List<ShardId> roots = new ShardMap(file.roots()).shards();
         var damage = new DamagedShards(store, roots);
         return cluster(
@@ -113,6 +118,16 @@ public final class Sources {
                 (shard, _) -> Futures.supplyAsync(() -> damage.read(shard), Thread::startVirtualThread));
     }
 
+    /** For an object that holds no rows, and that a restore can do without. */
+    private static Optional<byte[]> ifSound(Optional<byte[]> found) {
+        return found.filter(bytes -> !Envelope.isDamaged(bytes));
+    }
+
+    private static Optional<Identity> identityIn(BlockingBucket bucket) {
+        return ifSound(bucket.get(Identity.KEY))
+                .map(bytes -> Envelope.CLUSTER.read(bucket.url() + Identity.KEY, bytes, Identity.class));
+    }
+
     /** Checks that they are given in their order. */
     private static int countFirstBuckets(List<Bucket> given) {
         var first = new BlockingBucket(given.getFirst());
@@ -120,7 +135,7 @@ public final class Sources {
         int count = place.map(PLACE::matcher)
                 .filter(Matcher::matches)
                 .map(parts -> Integer.parseInt(parts.group(2)))
-                .or(() -> Identity.in(first).map(identity -> identity.buckets().size()))
+                .or(() -> identityIn(first).map(identity -> identity.buckets().size()))
                 .orElse(1);
         if (given.size() < count) {
             throw first.unfit(
@@ -134,7 +149,7 @@ public final class Sources {
                             .filter(bytes ->
                                     new String(bytes, StandardCharsets.UTF_8).startsWith(StoreProbe.placeBeside("")))
                             .isPresent();
-            if (!fits && (i >= count || Identity.in(bucket).isEmpty())) {
+            if (!fits && (i >= count || identityIn(bucket).isEmpty())) {
                 throw bucket.unfit("is not " + (i < count ? StoreProbe.placeOf(i, count) : "an added bucket")
                         + " of a cluster. Check its URL and its endpoint, and that it was copied whole");
             }
@@ -143,10 +158,10 @@ public final class Sources {
     }
 
     private static void requireOfOneCluster(List<Bucket> given) {
-        Identity.in(new BlockingBucket(given.getFirst()))
+        identityIn(new BlockingBucket(given.getFirst()))
                 .ifPresent(ours -> given.stream()
                         .map(BlockingBucket::new)
-                        .forEach(bucket -> Identity.in(bucket).ifPresent(theirs -> ours.requireSame(theirs, bucket))));
+                        .forEach(bucket -> identityIn(bucket).ifPresent(theirs -> ours.requireSame(theirs, bucket))));
     }
 
     /** An added bucket's keys have its number, also in a copy. One that has none holds nothing to restore. */
@@ -202,7 +217,7 @@ public final class Sources {
     /** The cluster's own first bucket comes first. */
     private static List<String> knownUrls(ObjectStore store, List<String> given, Workshop shop) {
         var urls = new LinkedHashSet<String>();
-        Futures.await(store.find(Identity.KEY))
+        ifSound(Futures.await(store.find(Identity.KEY)))
                 .map(bytes -> Envelope.CLUSTER.read(Identity.KEY, bytes, Identity.class))
                 .ifPresentOrElse(
                         identity -> urls.addAll(identity.buckets()),
@@ -212,8 +227,13 @@ public final class Sources {
                 .forEach(key -> urls.add(store.locationOf(key).replaceFirst(key + "$", "")));
         urls.addAll(given);
         urls.addAll(store.buckets().added());
-        Futures.await(new Runs(store, Runs.OF_A_RESTORE).last())
-                .ifPresent(restore -> urls.addAll(restore.entry().source().buckets()));
+        Futures.await(new Runs(store, Runs.OF_A_RESTORE).keys()).reversed().stream()
+                .flatMap(
+                        key -> ifSound(Futures.await(store.find(key)))
+                                .map(bytes -> Envelope.BACKUP.read(key, bytes, RunEntry.class))
+                                .stream())
+                .findFirst()
+                .ifPresent(restore -> urls.addAll(restore.source().buckets()));
         return List.copyOf(urls);
     }
 

@@ -3,11 +3,13 @@ package io.tidewater.repair.verify;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.repair.copy.Runs;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +33,12 @@ public final class Verifier {
 
         progress.accept("listing the bucket");
         var inventory = new Inventory(store, firstShards);
+
+        for (String key : await(new Runs(store, Runs.OF_A_RESTORE).keys())) {
+            if (await(store.find(key)).filter(Envelope::isDamaged).isPresent()) {
+                faults.note("object " + key + " is damaged. It only records a past restore, so delete it", false);
+            }
+        }
 
         progress.accept("replaying logs");
         List<Manifest> manifests = new LogCheck(store, roots, inventory, faults).run(firstShards);

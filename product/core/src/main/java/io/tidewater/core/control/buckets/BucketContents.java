@@ -1,6 +1,7 @@
 package io.tidewater.core.control.buckets;
 
 import io.tidewater.api.wire.Wire;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.store.BlockingBucket;
@@ -21,6 +22,19 @@ final class BucketContents {
                 .flatMap(prefix -> bucket.firstKeys(prefix).stream())
                 .filter(key -> !key.endsWith("/"))
                 .findFirst();
+    }
+
+    /** A backup may have lost the object that reserves its prefix. Another program may have a folder of this name. */
+    static void requireNoBackup(BlockingBucket bucket) {
+        bucket.firstKeys("runs/").stream()
+                .filter(key -> key.matches("runs/\\d{12}"))
+                .findFirst()
+                .flatMap(bucket::get)
+                .filter(entry -> !Envelope.isDamaged(entry))
+                .ifPresent(_ -> {
+                    throw bucket.unfit(
+                            "holds a backup, which no node can use. `tidewater restore` makes a new cluster from it");
+                });
     }
 
     /** Throws if the bucket holds versions of tables, and those that are read were all written under other URLs. */

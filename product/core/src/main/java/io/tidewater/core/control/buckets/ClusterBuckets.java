@@ -182,6 +182,7 @@ public final class ClusterBuckets {
         }
         Optional<Identity> identity = Identity.in(given.getFirst());
         if (!isMarked(added, placeOfAdded(), identity)) {
+            BucketContents.requireNoBackup(added);
             BucketContents.anyData(added).ifPresent(key -> {
                 throw added.unfit("is in use already: it holds " + key);
             });
@@ -223,6 +224,7 @@ public final class ClusterBuckets {
         forEachBucket(i -> {
             BlockingBucket bucket = given.get(i);
             StoreProbe.isPlaced(bucket, placeOf(i));
+            BucketContents.requireNoBackup(bucket);
             Optional<Identity> marked = Identity.in(bucket);
             marked.ifPresent(identity -> identity.requireNamed(urls, bucket));
             // The first bucket is read last, since a rival node may be making the cluster meanwhile.

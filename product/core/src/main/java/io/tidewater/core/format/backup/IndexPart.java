@@ -58,12 +58,17 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs, List<SavedN
     }
 
     public static String keyOf(long run, int part) {
-        return FOLDER + run + "-" + part;
+        return keysOf(run) + part;
+    }
+
+    /** What the keys of a run's parts and notes start with. */
+    public static String keysOf(long run) {
+        return FOLDER + run + "-";
     }
 
     /** Of a run's entry in full. That in the log of runs leaves out what release 0.3 cannot read. */
     public static String keyOfNotes(long run) {
-        return FOLDER + run + "-notes";
+        return keysOf(run) + "notes";
     }
 
     public Stream<Copy> copies() {

@@ -1,0 +1,150 @@
+"""An object that holds no rows, or a wrong clock, costs a backup or a restore nothing."""
+
+import subprocess
+import time
+
+import pytest
+
+from clocks import wrong_clock
+from frail import FrailCluster
+from harness import PATIENCE_S
+from known import known, the_fault
+from releases import FORMAT_3, release
+from repairs import TABLE, Writer, create, notes, stop_nodes
+from test_backup import NEW, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
+from test_backup_contents import back_up_a_drop
+
+CLUSTER = "s3://lake/frail"
+
+
+def start_with_a_row(frail: FrailCluster) -> None:
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("row")
+
+
+def damage(frail: FrailCluster, key: str) -> None:
+    content = bytearray(on_key(frail, "GET", key))
+    content[len(content) // 2] ^= 4
+    on_key(frail, "PUT", key, bytes(content))
+
+
+def test_a_damaged_entry_of_an_old_restore_stops_no_backup_and_verify_names_it(frail: FrailCluster) -> None:
+    start_with_a_row(frail)
+    stop_nodes(frail)
+    frail.run("restore", "--from", CLUSTER, "--store", NEW)
+    frail.env["TIDEWATER_STORE"] = NEW
+    last = keys(frail, "new/restore/")[-1]
+
+    damage(frail, last)
+
+    assert frail.json("backup", "--to", VAULT)["rows"] == 1
+    assert frail.json("restore", "--from", NEW, "--store", "s3://lake/third")["rows"] == 1
+    assert "old cluster's nodes" in refusal(frail, "restore", "--from", NEW, "--store", CLUSTER)
+    assert last.removeprefix("new/") in frail.run("verify", expect=1).stdout.decode()
+    on_key(frail, "DELETE", last)
+    assert frail.json("verify")["sound"]
+
+
+def test_a_restore_with_a_slow_clock_expires_no_staged_part(frail: FrailCluster) -> None:
+    start_with_a_row(frail)
+    with connect(frail) as client:
+        part = client.stage(TABLE, [{"note": "staged"}])
+    stop_nodes(frail)
+
+    right, frail.env = frail.env, frail.env | wrong_clock(-8 * 86_400)
+    frail.run("restore", "--from", CLUSTER, "--store", NEW)
+    frail.env = right
+
+    serve(frail, NEW, "--sweep-interval=100ms")
+    assert notes(frail) == ["row"]
+    time.sleep(2)
+    with connect(frail) as client, client.transaction(TABLE, "load") as out:
+        out.commit("done", parts=[part])
+    assert notes(frail) == ["row", "staged"]
+
+
+def test_the_lost_entry_of_a_failed_run_does_not_hide_the_last_backup(frail: FrailCluster) -> None:
+    start_with_a_row(frail)
+    frail.run("backup", "--to", VAULT)
+    for run in (3, 4):
+        with held_at(frail, lambda request: "/vault/index/1-" in request.path, "backup", "--to", VAULT) as backup:
+            backup.kill()
+            backup.communicate()
+        assert keys(frail, "vault/runs/")[-1] == f"vault/runs/{run:012}"
+
+    on_key(frail, "DELETE", "vault/runs/000000000003")
+
+    assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 1
+    assert frail.json("backup", "--to", VAULT)["rows"] == 1
+
+
+def test_an_earlier_backup_does_not_stand_in_for_one_whose_entry_is_lost(frail: FrailCluster) -> None:
+    start_with_a_row(frail)
+    frail.run("backup", "--to", VAULT)
+    earlier = on_key(frail, "GET", "vault/runs/000000000002")
+    frail.run("backup", "--to", VAULT)
+    kill_at(frail, "/vault/index/5-", "backup", "--to", VAULT)
+    # As if the second run had been killed before it deleted the entries below its last.
+    on_key(frail, "PUT", "vault/runs/000000000002", earlier)
+    on_key(frail, "PUT", "vault/runs/000000000003", on_key(frail, "GET", "vault/runs/000000000005"))
+
+    on_key(frail, "DELETE", "vault/runs/000000000004")
+
+    assert "runs/000000000004 is missing" in refusal(frail, "restore", "--from", VAULT, "--store", NEW)
+
+
+def test_no_node_takes_a_backup_that_has_lost_its_reservation(frail: FrailCluster) -> None:
+    start_with_a_row(frail)
+    frail.run("backup", "--to", VAULT)
+
+    on_key(frail, "DELETE", "vault/stripe")
+
+    assert "holds a backup" in refusal(frail, "bucket", "add", VAULT, "--yes")
+    assert "holds a backup" in node_refusal(frail, VAULT)
+    assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 1
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "cluster",
+        "identity",
+        pytest.param("stripe", marks=known("N818: a damaged place cannot be told from another bucket's")),
+        pytest.param("buckets/1", marks=known("N818: only that object names the added bucket")),
+    ],
+)
+def test_a_restore_does_without_a_damaged_object_that_describes_the_cluster(frail: FrailCluster, key: str) -> None:
+    start_with_a_row(frail)
+    if key.startswith("buckets/"):
+        frail.run("bucket", "add", "s3://lake/added", "--yes")
+    stop_nodes(frail)
+
+    damage(frail, f"frail/{key}")
+
+    restore = frail.spawn("restore", "--from", CLUSTER, "--store", NEW, "--yes", stderr=subprocess.PIPE)
+    errors = restore.communicate(timeout=PATIENCE_S)[1]
+    with the_fault():
+        assert restore.returncode == 0, errors
+    serve(frail, NEW)
+    assert notes(frail) == ["row"]
+
+
+@known("N819: copies that a run of 0.3 has erased look like copies that the store has lost")
+def test_backups_go_on_after_a_killed_run_of_the_last_release(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old = str(release(FORMAT_3) / "tidewater")
+    frail.launcher = old
+    back_up_a_drop(frail)
+    create(frail, table="kept.other")
+
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.LAUNCHER", old)
+        kill_at(frail, "/vault/index/", "backup", "--to", VAULT)
+
+    backup = frail.spawn("backup", "--to", VAULT, stderr=subprocess.PIPE)
+    errors = backup.communicate(timeout=PATIENCE_S)[1]
+    with the_fault():
+        assert backup.returncode == 0, errors
