@@ -7,10 +7,10 @@ import pytest
 
 from clocks import wrong_clock
 from frail import FrailCluster
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_until
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import TABLE, Writer, create, notes, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, create, notes, stop_nodes
 from test_backup import NEW, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
 from test_backup_contents import back_up_a_drop
 
@@ -148,3 +148,36 @@ def test_backups_go_on_after_a_killed_run_of_the_last_release(
     errors = backup.communicate(timeout=PATIENCE_S)[1]
     with the_fault():
         assert backup.returncode == 0, errors
+
+
+def test_a_restore_names_the_lost_list_of_dropped_tables(frail: FrailCluster) -> None:
+    back_up_a_drop(frail)
+    (lost,) = (key for key in keys(frail, "vault/index/") if key.endswith("-notes"))
+
+    on_key(frail, "DELETE", lost)
+
+    for which in ((), ("--dropped", "1")):
+        assert lost in refusal(frail, "restore", "--from", VAULT, "--table", TABLE, *which)
+
+
+def test_a_trusting_run_replaces_a_damaged_pack_that_it_must_cut(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    del frail.urls[1]
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    one_shard = ("--shards=1", "--shards-per-node=0", "--merge-age=100000h")
+    frail.start_nodes(*NO_PACKS, *one_shard)
+    for table in (TABLE, "kept.other"):
+        create(frail, table=table)
+        Writer(frail, table=table).append("row")
+    frail.kill_nodes()
+    frail.start_nodes("--pack-interval=1s", *one_shard)
+    wait_until(lambda: frail.keys("/snapshots/") and frail.keys(r"\.pack$"), "a pack")
+    frail.run("backup", "--to", VAULT)
+    (pack,) = (key for key in keys(frail, "vault/files/") if key.endswith(".pack"))
+    on_key(frail, "PUT", pack, bytes(len(on_key(frail, "GET", pack))))
+    frail.run("checkpoint", "kept.other")
+
+    assert frail.json("backup", "--to", VAULT, "--trust-copies")["copies_replaced"] == 1
+
+    assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 2

@@ -427,10 +427,12 @@ public final class Backup implements Source.Sink {
     }
 
     private Map<String, CompletableFuture<Copy>> copyPacks(Source.Batch batch) {
-        var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
+        var inUse = new LinkedHashMap<String, Long>();
         for (TableImage table : batch.tables()) {
-            table.ranges().forEach(range -> packs.computeIfAbsent(range.key(), key -> copier.copyPack(key, batch)));
+            table.ranges().forEach(range -> inUse.merge(range.key(), (long) range.length(), Long::sum));
         }
+        var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
+        inUse.forEach((key, bytes) -> packs.put(key, copier.copyPack(key, bytes, batch)));
         return packs;
     }
 

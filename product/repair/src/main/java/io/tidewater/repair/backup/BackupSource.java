@@ -87,20 +87,22 @@ public final class BackupSource implements Source {
 
     @Override
     public CompletableFuture<Optional<Source>> dropped(TableName name, int nth) {
-        return shop.batches()
-                .each(
-                        run.result().droppedParts(),
-                        dates -> Index.read(backup, run, dates.part(), shop)
-                                .thenApply(part -> new Dropped(
-                                        this,
-                                        provenance().asOf(dates.asOfMillis()),
-                                        new Part(
-                                                backup,
-                                                Index.only(
-                                                        part,
-                                                        table -> table.definition()
-                                                                .name()
-                                                                .equals(name))))))
+        return Futures.done()
+                .thenRun(this::requireNotes)
+                .thenCompose(_ -> shop.batches()
+                        .each(
+                                run.result().droppedParts(),
+                                dates -> Index.read(backup, run, dates.part(), shop)
+                                        .thenApply(part -> new Dropped(
+                                                this,
+                                                provenance().asOf(dates.asOfMillis()),
+                                                new Part(
+                                                        backup,
+                                                        Index.only(
+                                                                part,
+                                                                table -> table.definition()
+                                                                        .name()
+                                                                        .equals(name)))))))
                 .thenApply(all -> all.stream()
                         .filter(each -> !each.table.tables().isEmpty())
                         .skip(nth - 1L)
@@ -109,6 +111,15 @@ public final class BackupSource implements Source {
                 .exceptionallyCompose(failure -> successor()
                         .thenCompose(later -> later.map(source -> source.dropped(name, nth))
                                 .orElseGet(() -> Futures.failed(failure))));
+    }
+
+    private void requireNotes() {
+        if (Index.lacksItsNotes(run)) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    backup.locationOf(IndexPart.keyOfNotes(run.number()))
+                            + " lists the backup's dropped tables, and is missing or damaged. Put that object back");
+        }
     }
 
     private record Dropped(Source whole, Provenance provenance, Batch table) implements Source {

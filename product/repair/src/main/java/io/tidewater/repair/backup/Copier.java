@@ -44,9 +44,13 @@ final class Copier {
         this.trustsCopies = trustsCopies;
     }
 
-    CompletableFuture<Copy> copyPack(String key, Source.Batch batch) {
+    /** A pack that is only partly in use will be read to be cut, so its copy is never trusted. */
+    CompletableFuture<Copy> copyPack(String key, long bytesInUse, Source.Batch batch) {
         int size = batch.sizeOfPack(key);
-        return copy(new Wanted(key, size, size, (_, bytes) -> checkPack(key, bytes, size)), batch);
+        return copy(
+                new Wanted(key, size, size, (_, bytes) -> checkPack(key, bytes, size)),
+                trustsCopies && bytesInUse == size,
+                batch);
     }
 
     private static void checkPack(String key, byte[] bytes, int size) {
@@ -57,7 +61,7 @@ final class Copier {
     }
 
     CompletableFuture<Copy> copyFile(String key, long sizeBytes, Source.Batch batch) {
-        return copy(new Wanted(key, 0, sizeBytes, shop.bases()::check), batch);
+        return copy(new Wanted(key, 0, sizeBytes, shop.bases()::check), trustsCopies, batch);
     }
 
     /** Gives the batch's files and their list. */
@@ -97,9 +101,9 @@ final class Copier {
                                 Stream.concat(listings.stream(), files.stream()).toList())));
     }
 
-    private CompletableFuture<Copy> copy(Wanted object, Source.Batch batch) {
+    private CompletableFuture<Copy> copy(Wanted object, boolean trusted, Source.Batch batch) {
         return stock.find(object.key, object.packBytes)
-                .filter(copy -> trustsCopies || sound.contains(copy))
+                .filter(copy -> trusted || sound.contains(copy))
                 .map(Futures::completed)
                 .orElseGet(() -> read(object, batch).thenApply(Held::copy));
     }
