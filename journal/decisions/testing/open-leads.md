@@ -13,5 +13,3 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | deleting | The collector of parts believes one `Date` that is over 7 days ahead, and their commit would then fail with `no_such_part`. The trash needs the node's clock to agree | read |
 | stalls | On starved cores, a delete had not ended after 150 s under extreme settings, and a checkpoint on MinIO took 146 s under overlapping faults | seen once each |
 | placement | An owner that asks again and again for its log to be read ahead could hold up a real takeover while memory is full | read |
-| restore | `restore --yes` stops at a damaged `cluster`, `identity`, `stripe` or `buckets/N`, though it copes with most of them missing | seen |
-| backup | A killed backup of 0.3 may make later runs exit with 1, and the lost entry of a failed run may block a restore | read |
