@@ -16,3 +16,4 @@ After a reset the task stops at the note, and says which offset leaves the recor
 
 **Open.** If a field or a transform names the table, the sink does not know it before its record. Every setting of offsets would have to list the streams of every table that the template could give, and write to each, before the first record.
 That was not tried. `aResetOnAMirrorDoublesNothingInAQuietTableThatAFieldNames` is expected to fail.
+[N873](n873-kafka-restore-to-before-a-mirror.md) and [N875](n875-kafka-reset-on-a-renamed-mirror.md) are other moves that the sink does not see.

@@ -12,4 +12,6 @@
 
 **Tests.** `SinkTest.aRestoreToBeforeAnUncleanElectionLosesNoRecordThatReusedAnOffset` failed before. `aRestoreToBeforeACleanElectionDoublesNothingAndUndoesNoSkip` guards the common case.
 
-**Cost.** A clean election looks the same, so it costs one reading of the partition after a restore. If Kafka has also deleted such records, their loss can still go unseen.
+**Later.** [N874](n874-kafka-restore-rereads-a-skipped-record.md) spared a clean election that reading, and [N876](n876-kafka-kill-in-the-refill.md) made it safe from a kill.
+
+**Cost.** An unclean election costs one reading of the partition after a restore. If Kafka has also deleted such records, their loss can still go unseen.

@@ -47,11 +47,11 @@ record Bookmark(@Nullable Uuid topicId, Place place, Ledger ledger, Cursor reach
                         Cursor.parse(words[3]));
     }
 
-    /** Every record from this offset on will be read again. */
-    Bookmark goBackTo(long offset) {
-        ledger.goBackTo(offset);
+    /** Every record from this place on will be read again. */
+    Bookmark goBackTo(Place earlier) {
+        ledger.goBackTo(earlier.offset());
         Cursor here = place.passed();
-        return new Bookmark(topicId, Place.at(offset), ledger, here.isAfter(reached) ? here : reached);
+        return new Bookmark(topicId, earlier, ledger, here.isAfter(reached) ? here : reached);
     }
 
     /** The partition will be read from its start, but only for records that the sink has not dealt with. */

@@ -20,13 +20,13 @@ abstract sealed class BrokenRun extends ConnectException {
         /** Its cursor is known to have been higher, or has come through a restore or an accepted loss. */
         final boolean wentBack;
 
-        /** It may also lack records that a later leader has put at earlier offsets. */
-        final boolean missedElection;
+        /** Its cursor, if it may also lack records that a later leader has put before that, or else {@link Cursor#NONE}. */
+        final Cursor beforeElection;
 
-        TableIsBehind(TableName table, long cursor, boolean wentBack, boolean missedElection) {
+        TableIsBehind(TableName table, long cursor, boolean wentBack, Cursor beforeElection) {
             super(table + (wentBack ? " has lost its" : " may lack") + " records from offset " + cursor + " on"
-                    + (missedElection ? ", and perhaps earlier ones of a later leader" : ""));
-            this.missedElection = missedElection;
+                    + (beforeElection.hasEpoch() ? ", and perhaps earlier ones of a later leader" : ""));
+            this.beforeElection = beforeElection;
             this.cursor = cursor;
             this.wentBack = wentBack;
         }

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Uses the worker's private fields, as Connect 3.9 and 4.4 name them. Where a release differs, the sink warns and does without. */
 final class ConnectInternals implements Host {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectInternals.class);
+    private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";
 
     private final @Nullable Object task;
     private final @Nullable Metadata metadata;
@@ -64,10 +65,14 @@ final class ConnectInternals implements Host {
         Object holder = plugin == null ? task : plugin;
         Field field = holder == null ? null : find(holder.getClass(), plugin == null ? "valueConverter" : "instance");
         try {
-            if (field == null
-                    || !(field.get(holder) instanceof Converter converter)
-                    || !Boolean.TRUE.equals(follow(converter, "config", "schemasEnabled"))) {
+            if (field == null || !(field.get(holder) instanceof Converter converter)) {
                 return Optional.empty();
+            }
+            Object hasSchemas = follow(converter, "config", "schemasEnabled");
+            if (!Boolean.TRUE.equals(hasSchemas)) {
+                boolean isHidden =
+                        hasSchemas == null && converter.getClass().getName().equals(JSON_CONVERTER);
+                return isHidden ? Optional.empty() : Optional.of(Conversion.OTHER);
             }
             boolean keepsNulls = Boolean.FALSE.equals(follow(converter, "config", "replaceNullWithDefault"));
             Object schema = follow(converter, "config", "schemaContent") instanceof byte[] content

@@ -1,12 +1,14 @@
 package io.tidewater.kafka;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.client.AsyncTidewater;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Kafka forgets a topic that is deleted, and knows nothing of one that it mirrors. Only the names of the tables' streams tell of them. */
 final class EarlierTopics {
+    /** Ends any advice to start over, since the sink does not see every move. */
+    static final String WARNING = ". But if the connector has moved to or from a mirror, that can double rows: set the"
+            + " offsets to no earlier than where it last moved";
+
     private static final int TABLES_AT_ONCE = 32;
 
     /** A cursor that is before every record, followed by an offset. */
@@ -55,15 +61,34 @@ final class EarlierTopics {
 
     /**
      * A reset erases an offset that was set or mirrored, and a mirror then looks like a topic that was made again. So a stream that has
-     * had no record notes that offset, if its table has records of an earlier topic.
+     * had no record notes that offset, if it is a mirror's or the table has records of an earlier topic. Says whether it did.
      */
-    CompletableFuture<?> noteStart(TableName table, TopicPartition partition, Uuid topicId, long offset) {
-        return findIn(table, partition.topic(), topicId)
-                .thenCompose(holder -> holder.isEmpty()
-                        ? Futures.done()
-                        : client.streams()
-                                .open(table, streamOf(partition, topicId), StreamOptions.defaults())
-                                .thenCompose(writer -> noteStart(writer, offset)));
+    CompletableFuture<Boolean> noteStart(TableName table, TopicPartition partition, Uuid topicId, Ledger ledger) {
+        String name = streamOf(partition, topicId);
+        return client.streams().list(table).thenCompose(streams -> {
+            var found = new HashMap<Topic, TableName>();
+            streams.forEach(stream -> note(stream, table, found));
+            if (ledger.origin() != Ledger.Origin.MIRROR
+                    && holderOfAnother(found, partition.topic(), topicId).isEmpty()
+                    && streams.stream()
+                            .noneMatch(stream -> stream.name().equals(name) && startIn(stream.cursor()) > 0)) {
+                return CompletableFuture.completedFuture(false);
+            }
+            return client.streams()
+                    .open(table, name, StreamOptions.defaults())
+                    .thenCompose(writer -> noteStart(writer, ledger.start()))
+                    .thenApply(saved -> true);
+        });
+    }
+
+    /** Whether the table is known before any record, so that an offset that is set can replace its note. */
+    boolean isForeseen(TableName table, TopicPartition partition) {
+        try {
+            return !routing.goesByValue()
+                    && routing.tableOf(partition.topic(), Map.of()).equals(table);
+        } catch (TidewaterException noName) {
+            return false;
+        }
     }
 
     private static CompletableFuture<Void> noteStart(StreamWriter writer, long offset) {

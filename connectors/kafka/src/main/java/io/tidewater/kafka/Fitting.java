@@ -13,6 +13,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.client.stream.FormerNames;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,13 +87,30 @@ final class Fitting {
 
     Map<String, ?> valuesOf(Row row) {
         boolean decodes = hasBytes && row.isJson();
-        return names.isEmpty() && !decodes
-                ? row.values()
-                : names.rename(
-                        row.values(),
-                        (type, value) -> decodes && type.kind() == Type.Kind.BINARY && value instanceof String text
-                                ? ValueText.parse(type, text)
-                                : value);
+        if (names.isEmpty() && !decodes && !hasLeadingZeros(row.values())) {
+            return row.values();
+        }
+        return names.rename(row.values(), (type, value) -> {
+            if (type.kind() == Type.Kind.STRING && value instanceof JsonNumber number && number.hasLeadingZeros()) {
+                return number.spelling();
+            }
+            return decodes && type.kind() == Type.Kind.BINARY && value instanceof String text
+                    ? ValueText.parse(type, text)
+                    : value;
+        });
+    }
+
+    private static boolean hasLeadingZeros(@Nullable Object value) {
+        if (value instanceof Map<?, ?> members) {
+            return hasLeadingZeros(members.values());
+        } else if (value instanceof Collection<?> elements) {
+            for (Object element : elements) {
+                if (hasLeadingZeros(element)) {
+                    return true;
+                }
+            }
+        }
+        return value instanceof JsonNumber number && number.hasLeadingZeros();
     }
 
     /** A record's own type, in the table's names. */

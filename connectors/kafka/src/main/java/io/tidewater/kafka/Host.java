@@ -13,7 +13,7 @@ interface Host {
     /** Whether the consumer may pass records that Kafka still has, once retention has overtaken it. */
     boolean maySkipAhead();
 
-    /** Puts an {@link ExactConverter} before the task's converter of JSON with a schema, if it finds one. */
+    /** Puts an {@link ExactConverter} before the task's converter of JSON with a schema, if it has one. Is empty if the worker hides that. */
     Optional<Conversion> makeConverterExact(boolean wantsDefaults);
 
     /** Tells of each record that the converter or a transform refuses, on the task's thread and before any later one is put. */

@@ -13,11 +13,17 @@ final class JsonNumber extends Number {
     private static final BigDecimal MOST_EXACT_DOUBLE = BigDecimal.valueOf(1L << 53);
 
     private final String text;
+    private final String spelling;
     private final BigDecimal exact;
     private final Number converted;
 
     JsonNumber(String text, Number parsed) {
+        this(text, text, parsed);
+    }
+
+    JsonNumber(String text, String spelling, Number parsed) {
         this.text = text;
+        this.spelling = spelling;
         try {
             exact = new BigDecimal(text);
         } catch (NumberFormatException e) {
@@ -26,6 +32,15 @@ final class JsonNumber extends Number {
         // The converter goes by way of a decimal, whose zero has no sign.
         Number unsigned = exact.signum() == 0 ? (Number) 0.0 : parsed;
         converted = parsed instanceof Double ? unsigned : (Number) parsed.longValue();
+    }
+
+    /** With any leading zeros, which {@link #toString} lacks since they are no JSON. */
+    String spelling() {
+        return spelling;
+    }
+
+    boolean hasLeadingZeros() {
+        return spelling.length() > text.length();
     }
 
     BigDecimal exact() {

@@ -51,7 +51,7 @@ final class OriginalJson {
                 return values;
             }
         }
-        Map<?, ?> envelope = envelopeOf(bytes, conversion.schema());
+        Map<?, ?> envelope = conversion.isPossible() ? envelopeOf(bytes, conversion.schema()) : null;
         if (envelope != null) {
             new DeclaredJson(conversion.schema() != null).check(envelope.get("schema"), envelope.get("payload"));
             if (!conversion.isTrusted() && ExactConverter.isNeededBy(envelope)) {
@@ -133,7 +133,7 @@ final class OriginalJson {
             }
             return elements;
         } else if (token.isNumeric()) {
-            var number = new JsonNumber(spellingOf(parser), parser.getNumberValue());
+            var number = new JsonNumber(parser.getText(), spellingOf(parser), parser.getNumberValue());
             numbers.add(number);
             return number;
         } else if (token.isBoolean()) {
@@ -185,7 +185,7 @@ final class OriginalJson {
         } else if (original instanceof JsonNumber number
                 && value instanceof String
                 && number.forms().contains(value)) {
-            return number.toString();
+            return number.spelling();
         }
         return value == null || value.equals(original) ? value : findMoved(value);
     }
@@ -196,7 +196,7 @@ final class OriginalJson {
             byForm = new HashMap<>();
             for (JsonNumber number : numbers) {
                 for (Object form : number.forms()) {
-                    byForm.computeIfAbsent(form, first -> new TreeSet<>(Comparator.comparing(JsonNumber::toString)))
+                    byForm.computeIfAbsent(form, first -> new TreeSet<>(Comparator.comparing(JsonNumber::spelling)))
                             .add(number);
                 }
             }

@@ -203,14 +203,12 @@ final class PartitionFeed {
         TableName table = writer.table().name();
         long chosen = EarlierTopics.startIn(writer.cursor());
         if (chosen > 0 && ledger.start() == 0) {
-            throw new ConnectException(table + " has records of an earlier topic called " + partition.topic()
-                    + ", and " + partition + " was once set to begin at " + chosen + ", as on a mirror. Set its offset"
-                    + " to " + chosen + " to leave out the records before that, or to 0 to store them");
+            throw new ConnectException(table + " may have records of an earlier topic. " + howToGoOnFrom(chosen));
         }
-        if (!Cursor.parse(writer.cursor()).equals(Cursor.NONE)
-                || ledger.start() == 0
-                || ledger.origin() == Ledger.Origin.MIRROR) {
-            long mirroredBefore = ledger.origin() == Ledger.Origin.MIRROR ? ledger.start() : 0;
+        boolean isMirror =
+                ledger.origin() == Ledger.Origin.MIRROR || (chosen > 0 && ledger.origin() == Ledger.Origin.CHOSEN);
+        if (!Cursor.parse(writer.cursor()).equals(Cursor.NONE) || ledger.start() == 0 || isMirror) {
+            long mirroredBefore = isMirror ? ledger.start() : 0;
             return CompletableFuture.completedFuture(new Opened(writer, mirroredBefore));
         } else if (ledger.origin() != Ledger.Origin.END) {
             return earlierTopics
@@ -292,7 +290,8 @@ final class PartitionFeed {
                             + ledger.start()
                             + (isOld ? ", and release 0.3 did not note" : ", and an offset that was set does not show")
                             + " whether they were skipped or stored. " + howToStartOver()
-                            + " to store them, or set this one to " + ledger.start() + " to leave them out");
+                            + " to store them, or set this one to " + ledger.start() + " to leave them out"
+                            + EarlierTopics.WARNING);
         }
     }
 
@@ -301,7 +300,7 @@ final class PartitionFeed {
             throw new ConnectException(
                     table + " has gaps before offset " + feed.stored().offset() + " of " + partition
                             + " that may have been filled before a restore. " + howToStartOver()
-                            + " to store those records, or set them to where it should go on");
+                            + " to store those records, or set them to where it should go on" + EarlierTopics.WARNING);
         }
     }
 
@@ -315,21 +314,38 @@ final class PartitionFeed {
         boolean isBehind = from < expected;
         // The ledger has no room for epochs, so after a repair any change of leader may have been an unclean one.
         boolean missedElection = wasRepaired
-                && (first.last().hasLaterLeaderThan(cursor) || reached.hasLaterLeaderThan(cursor))
-                && Math.min(first.offset(), expected) > earliest;
+                && (first.last().hasEpoch() ? first.last() : reached).hasLaterLeaderThan(cursor)
+                && Math.min(first.passed().offset(), expected) > earliest;
         if (!isBehind && !missedElection) {
             return;
         }
         if (!cursor.equals(Cursor.NONE)) {
             throw new BrokenRun.TableIsBehind(
-                    table, from, isBehind && (ledger.lists(table) || wasRepaired), missedElection);
+                    table,
+                    from,
+                    isBehind && (ledger.lists(table) || wasRepaired),
+                    missedElection ? cursor : Cursor.NONE);
         }
         // A stream that was deleted has left its rows, so reading again could double them.
         if (ledger.lists(table)) {
-            throw new ConnectException(table + " had records of " + partition + ", but no longer has the stream that"
-                    + " counted them, as after a drop or a restore. " + howToStartOver() + " to store them again,"
-                    + " or set them to where it should go on");
+            String loss = table + " had records of " + partition + ", but no longer has the stream that counted them,"
+                    + " as after a drop or a restore. ";
+            if (topicId != null
+                    && ledger.skippedBefore() > 0
+                    && earlierTopics.isForeseen(table, partition)
+                    && Waits.await(earlierTopics.noteStart(table, partition, topicId, ledger), "Tidewater")) {
+                throw new ConnectException(
+                        loss + "It may have records of an earlier topic. " + howToGoOnFrom(ledger.start()));
+            }
+            throw new ConnectException(loss + howToStartOver()
+                    + " to store them again, or set them to where it should go on" + EarlierTopics.WARNING);
         }
+    }
+
+    private String howToGoOnFrom(long start) {
+        return partition + " was last set to begin at " + start + ", as on a mirror. Set its offset to " + start
+                + " to leave out the records before that, or to where the earlier topic's end if that is sooner."
+                + " Set it to 0 only if the table has none of them";
     }
 
     boolean hasUnsent() {

@@ -163,7 +163,7 @@ final class Sink implements AutoCloseable {
             TableName table = routing.tableOf(partition.topic(), Map.of());
             Cursor cursor = Waits.await(earlierTopics.fetchCursor(table, partition, topicId), "Tidewater");
             if (cursor.equals(Cursor.NONE)) {
-                Waits.await(earlierTopics.noteStart(table, partition, topicId, ledger.start()), "Tidewater");
+                Waits.await(earlierTopics.noteStart(table, partition, topicId, ledger), "Tidewater");
             } else {
                 ledger.noteAtStart(table, cursor.offset());
             }
@@ -460,18 +460,21 @@ final class Sink implements AutoCloseable {
                 && topics.mayBeCompacted(partition.topic())) {
             throw cannotRefill(behind, "compaction may have removed some from " + partition);
         }
-        long from = behind.missedElection
-                ? earliest
-                : Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
+        long from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
         if (from == earliest) {
             reached.ledger().forgetUnlistedBefore(earliest);
         }
-        return reached.goBackTo(from);
+        // The run then reads the record before it, and searches from the start only if a later leader has replaced
+        // that.
+        boolean checksLeader = from > earliest && behind.beforeElection.hasEpoch();
+        return reached.goBackTo(
+                checksLeader ? new Place(from, new Cursor(from, behind.beforeElection.epoch())) : Place.at(from));
     }
 
     private ConnectException cannotRefill(BrokenRun loss, String why) {
         return new ConnectException(loss.getMessage() + ", as in a restore, and " + why + ". "
-                + destination.settings().howToStartOver() + " to go on with those that Kafka still has");
+                + destination.settings().howToStartOver() + " to go on with those that Kafka still has"
+                + EarlierTopics.WARNING);
     }
 
     private void readAgain(TopicPartition partition, Bookmark start, @Nullable String why) {

@@ -72,7 +72,12 @@ final class TableFeed {
         pastGaps = new Stamp(Stamp.homeOf(writer), reading, false);
         boolean isPastGaps = found.reading().equals(reading);
         this.reached = isPastGaps && taken.isAfter(reached) ? taken : reached;
-        stamp = isPastGaps ? pastGaps : new Stamp(pastGaps.home(), "", false);
+        if (wasRepaired() && reached.hasLaterLeaderThan(taken)) {
+            // Until it takes a record, only its old home tells the next task that it may have missed an election.
+            stamp = found;
+        } else {
+            stamp = isPastGaps ? pastGaps : new Stamp(pastGaps.home(), "", false);
+        }
     }
 
     Cursor stored() {

@@ -13,9 +13,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.runtime.SteppedTask;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
+import org.apache.kafka.connect.storage.Converter;
+import org.apache.kafka.connect.storage.StringConverter;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,7 @@ class ExactConverterTest {
             "{'field': 's', 'type': 'struct', 'optional': true, 'fields': [{'field': 'a', %s}, {'field': 'b', %s}]}"
                     .formatted(NUMBER, NUMBER);
 
+    private Converter converter = new JsonConverter();
     private boolean keepsNulls;
     private boolean wantsDefaults;
 
@@ -109,6 +113,20 @@ class ExactConverterTest {
                 .isEqualTo("{n=null, w=" + stored + "}");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'field': 'a', 'type': 'int64', 'optional': true, 'default': 7} | 'a': null
+            {'field': 'a', 'type': 'int64'}                                 | 'a': '4', 'b': 1
+            'a'                                                             | 'a': 4
+            """)
+    void anotherConvertersTextIsTakenThoughItLooksLikeJsonWithASchema(String fields, String payload) {
+        converter = new StringConverter();
+
+        assertThat(convert(fields, payload, kafkas("HoistField field=raw")))
+                .startsWith("{raw={")
+                .contains(payload.replace('\'', '"'));
+    }
+
     /** Each is a name and its settings. */
     @SuppressWarnings("unchecked") // They take any record.
     private static UnaryOperator<SinkRecord> kafkas(String transforms) {
@@ -140,7 +158,8 @@ class ExactConverterTest {
         var consumer = new FakeConsumer(brokers);
         consumer.rebalance = new Rebalance(Set.of(), false, Set.of(topic.partition), () -> {});
         var task = new Collector();
-        try (var loop = new SteppedTask(task, consumer, Map.of("replace.null.with.default", !keepsNulls), transform)) {
+        try (var loop = new SteppedTask(
+                task, consumer, converter, Map.of("replace.null.with.default", !keepsNulls), transform)) {
             loop.step();
             loop.step();
         }
@@ -150,17 +169,19 @@ class ExactConverterTest {
 
     private final class Collector extends SinkTask {
         final List<String> rows = new ArrayList<>();
+        private Conversion conversion;
 
         @Override
         public void start(Map<String, String> unused) {
-            assertThat(new ConnectInternals(context).makeConverterExact(wantsDefaults))
-                    .isPresent();
+            conversion = new ConnectInternals(context)
+                    .makeConverterExact(wantsDefaults)
+                    .orElseThrow();
         }
 
         @Override
         public void put(Collection<SinkRecord> records) {
-            records.forEach(record ->
-                    rows.add(Row.of(record, new Conversion(null, true)).values().toString()));
+            records.forEach(
+                    record -> rows.add(Row.of(record, conversion).values().toString()));
         }
 
         @Override

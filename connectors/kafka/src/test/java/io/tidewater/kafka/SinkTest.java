@@ -530,6 +530,17 @@ class SinkTest {
     }
 
     @Test
+    void leadingZerosStayOutOfJsonTextAndTableNamesAndStopNoNewColumn() {
+        client.createTable(namespace + ".7", "v string");
+        client.gainColumns(namespace + ".7", true);
+        topic.writeJson("{\"kind\": 007, \"v\": {\"hour\": 09}, \"temp\": -01.5}");
+
+        worker(byKind).catchUp();
+
+        assertThat(client.scan(namespace + ".7").readAll().row(0).values()).hasToString("[{\"hour\":9}, 7, -1.5]");
+    }
+
+    @Test
     void aDeclaredZeroKeepsItsSignAndADecimalMayBeANumber() {
         String decimal = "'name': '" + Decimal.LOGICAL_NAME + "', 'parameters': {'scale': '1'}";
         writeDeclared(
@@ -719,6 +730,108 @@ class SinkTest {
         moveToAMirrorAndReset(byKind);
 
         var _ = catchThrowable(worker(byKind)::catchUp);
+
+        List<Long> ids = ids(table);
+        assertThat(ids).containsAll(upTo(5));
+        assertSoftly(fault -> fault.assertThat(ids).doesNotHaveDuplicates());
+    }
+
+    @Test
+    void aRestoreToBeforeAMoveToAMirrorStopsEveryTaskThroughAResetUntilTheOffsetIsSet() {
+        restoreToBeforeAMoveToAMirror();
+        assertThatEveryTaskStops("as on a mirror");
+        topic.resetOffset();
+        assertThatEveryTaskStops("Set its offset to 5");
+
+        topic.setOffset(5);
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(7));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N873: nothing is left that knows of the move",
+            withExceptions = MultipleFailuresError.class)
+    void aResetStraightAfterARestoreToBeforeAMoveToAMirrorDoublesNothing() {
+        restoreToBeforeAMoveToAMirror();
+
+        assertThatAResetDoublesNothing();
+    }
+
+    private void restoreToBeforeAMoveToAMirror() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.makeAgain();
+        topic.cluster = "second";
+        topic.writeIds(0, 6);
+        topic.setOffset(5);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(6, 7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aResetOnAMirrorThatRenamesTheTopicStopsEveryTaskUntilTheOffsetIsSet(int answer) {
+        moveToAMirrorThatRenamesTheTopic();
+        worker().catchUp();
+        topic.resetOffset();
+        assertThatEveryTaskStops("as on a mirror");
+
+        topic.setOffset(answer);
+        topic.writeIds(5, 6);
+        worker().catchUp();
+        topic.resetOffset();
+        worker().catchUp();
+
+        assertThat(ids(table)).containsAll(upTo(6)).hasSize(answer == 0 ? 11 : 6);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N875: the move passes for a skip", withExceptions = MultipleFailuresError.class)
+    void aResetDoublesNothingOnAMirrorThatRenamesTheTopicAndHasItsOffsetSetByHand() {
+        moveToAMirrorThatRenamesTheTopic();
+        topic.setOffset(5);
+        worker().catchUp();
+
+        assertThatAResetDoublesNothing();
+    }
+
+    private void moveToAMirrorThatRenamesTheTopic() {
+        var original = new FakeTopic("original");
+        original.writeIds(0, 5);
+        workers.add(new FakeWorker(original, settings("tidewater.table=" + table)));
+        workers.getLast().catchUp();
+        topic.cluster = "second";
+        topic.writeIds(0, 5);
+        topic.committed = original.committed;
+        topic.note = original.note;
+    }
+
+    @Test
+    @ExpectedToFail(value = "N875: the move passes for a skip", withExceptions = MultipleFailuresError.class)
+    void aResetDoublesNothingAfterAMoveBackFromAMirror() {
+        topic.writeIds(0, 2);
+        worker().catchUp();
+        var mirror = new FakeTopic("clicks");
+        mirror.makeAgain();
+        mirror.cluster = "second";
+        mirror.writeIds(0, 5);
+        mirror.setOffset(2);
+        workers.add(new FakeWorker(mirror, settings()));
+        workers.getLast().catchUp();
+        topic.writeIds(2, 6);
+        topic.setOffset(5);
+        worker().catchUp();
+
+        assertThatAResetDoublesNothing();
+    }
+
+    private void assertThatAResetDoublesNothing() {
+        topic.resetOffset();
+        var _ = catchThrowable(worker()::catchUp);
 
         List<Long> ids = ids(table);
         assertThat(ids).containsAll(upTo(5));
@@ -1020,6 +1133,45 @@ class SinkTest {
         worker().catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(6 + reusing));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aKillWhileARestoreToBeforeAnUncleanElectionIsMendedLosesNothing(int polls) {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.electLeaderWith(2);
+        topic.writeIds(5, 7);
+        FakeWorker running = worker();
+        running.offset(topic.partition, 2);
+        running.catchUp();
+        restore.run();
+        topic.writeIds(7, 8);
+        String note = topic.note;
+
+        FakeWorker killed = worker().poll();
+        upTo(polls).forEach(_ -> killed.pollBefore(polls).commit());
+        topic.committed = 4;
+        topic.note = note;
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(8));
+    }
+
+    @Test
+    void aRestoreToBeforeACleanElectionReadsOnlyFromTheLastRecordThatItKept() {
+        topic.writeIds(0, 5);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.electLeaderWith(topic.end);
+        topic.writeIds(5, 7);
+        worker().catchUp();
+        restore.run();
+        topic.writeIds(7, 8);
+
+        assertThat(worker().catchUp().rewinds).containsExactly(4L);
+        assertThat(ids(table)).isEqualTo(upTo(8));
     }
 
     @Test

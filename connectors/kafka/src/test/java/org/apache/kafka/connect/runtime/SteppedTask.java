@@ -16,6 +16,8 @@ import org.apache.kafka.connect.runtime.errors.ToleranceType;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.apache.kafka.connect.storage.ClusterConfigState;
+import org.apache.kafka.connect.storage.Converter;
+import org.apache.kafka.connect.storage.SimpleHeaderConverter;
 import org.apache.kafka.connect.storage.StatusBackingStore;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.apache.kafka.connect.util.ConnectorTaskId;
@@ -31,11 +33,19 @@ public final class SteppedTask implements AutoCloseable {
             Consumer<byte[], byte[]> consumer,
             Map<String, ?> converterSettings,
             UnaryOperator<SinkRecord> transform) {
+        this(task, consumer, new JsonConverter(), converterSettings, transform);
+    }
+
+    public SteppedTask(
+            SinkTask task,
+            Consumer<byte[], byte[]> consumer,
+            Converter converter,
+            Map<String, ?> converterSettings,
+            UnaryOperator<SinkRecord> transform) {
         String json = JsonConverter.class.getName();
         var config = new WorkerConfig(
                 WorkerConfig.baseConfigDef(),
                 Map.of("key.converter", json, "value.converter", json, "offset.flush.interval.ms", "1000000000"));
-        var converter = new JsonConverter();
         converter.configure(converterSettings, false);
         var id = new ConnectorTaskId("web", 0);
         metrics = new ConnectMetrics(UUID.randomUUID().toString(), config, Time.SYSTEM, "cluster");
@@ -53,7 +63,7 @@ public final class SteppedTask implements AutoCloseable {
                 converter,
                 converter,
                 errorMetrics,
-                converter,
+                new SimpleHeaderConverter(),
                 new TransformationChain<>(List.of(new TransformationStage<>(new Transform(transform))), errors),
                 consumer,
                 getClass().getClassLoader(),
