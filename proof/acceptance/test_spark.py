@@ -520,6 +520,49 @@ def test_once_takes_no_query_that_waits_for_input_for_the_writer(
     assert ids_of(client, "web.waiting") == [0]
 
 
+def test_once_takes_no_query_that_made_a_lookup_for_the_writer(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.looked_up", "id long")
+    lookups: list[DataFrame] = []
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        write(lookups[0].join(frame, "id"), once=f"clicks-{epoch}").save("web.looked_up")
+
+    (tmp_path / "lookup").mkdir()
+    (tmp_path / "lookup/0.json").write_text('{"id": 0}\n{"id": 1}')
+    files = spark.readStream.schema("id long").json(str(tmp_path / "lookup"))
+    writer = files.writeStream.foreachBatch(lambda frame, _: lookups.append(frame.localCheckpoint()))
+    other = writer.start(checkpointLocation=str(tmp_path / "other"))
+    try:
+        other.processAllAvailable()
+        run_new_query(spark, tmp_path / "first", store)
+        with pytest.raises(StreamingQueryException, match="from another query"):
+            run_new_query(spark, tmp_path / "second", store, row=1)
+    finally:
+        other.stop()
+    assert ids_of(client, "web.looked_up") == [0]
+
+
+def test_once_gives_a_batch_to_the_query_that_stored_it_after_an_equal_first_one(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.succeeded", "id long")
+
+    def store(frame: DataFrame, epoch: int) -> None:
+        write(frame.selectExpr(f"id + {epoch} * unix_micros(now()) id"), once=f"clicks-{epoch}").save("web.succeeded")
+
+    run_new_query(spark, tmp_path / "first", store)
+    run_new_query(spark, tmp_path / "second", store, batches=2)
+    (tmp_path / "second/checkpoint/commits/1").unlink()
+    (tmp_path / "second/checkpoint/commits/.1.crc").unlink(missing_ok=True)
+    run_new_query(spark, tmp_path / "second", store, batches=2)
+
+    with pytest.raises(StreamingQueryException, match="from another query"):
+        run_new_query(spark, tmp_path / "first", store, batches=2, row=1)
+    assert len(ids_of(client, "web.succeeded")) == 2
+
+
 def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:

@@ -17,9 +17,9 @@ Day 00 is now no date, so `f"2027-01-{id:02}"` fails at batch 0. A fraction, mor
 For digits amid others, each cursor notes its query and batch. They count as the id if that query's next or previous batch wrote the same text with its own id in their place. `week-05` stays a fixed text.
 The cases `followed` and `day` of `test_once_knows_a_new_query_however_its_batch_is_written` failed before.
 
-**The rows decide first.** No list of forms tells a time from an id in `202701050000` or `2027-01-05-10`. So tasks sum their rows' hashes, and a cursor keeps the sum of its first write.
+**The rows decide first.** No list of forms tells a time from an id in `202701050000` or `2027-01-05-10`. So tasks sum their rows' hashes, and a cursor keeps the sum of its last write.
 The same text with the same rows is skipped, whatever its form. `test_once_lets_a_new_query_repeat_any_text_with_the_same_rows` failed before, and the tests of a new query now give it other rows.
-It costs a hash of each row, and a new query's first batch is skipped if it equals the old one's. A sum for each of 10,000 batches does not fit in a cursor.
+It costs a hash of each row, and a new query's first batch is skipped if it equals the old one's only batch. A sum for each of 10,000 batches does not fit in a cursor.
 Refusing all other rows would need no pattern, but it refuses the rerun of a job with the manual's `2027-01-05` and a `current_timestamp()` column, which 0.3.0 ran.
 
 **Open.** A new query is skipped if the id is a time's hour, minute or second, or if digits follow it and the old query wrote only one batch. The case `hour` is expected to fail.

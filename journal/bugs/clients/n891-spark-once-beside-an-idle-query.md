@@ -4,10 +4,10 @@
 
 **Cause.** Any query whose trigger was active counted as a possible writer, but a trigger is active while it polls its source too.
 
-**Fix.** A query counts only until its batch is in its commit log. Rows that are made of a batch no longer depend on this, since the plan names their query.
+**Fix.** A query counts only until its batch is in its commit log.
 
 **Rejected.** Refusing whenever a possible writer is not noted. It would stop a query that replays a batch beside a new one.
 
 **Test.** `test_spark.py::test_once_takes_no_query_that_waits_for_input_for_the_writer` failed before.
 
-**Cost.** A write with `once` that has no link to a query looks into the commit log of each running `foreachBatch` query, which Spark caches.
+**Cost.** A write with `once` looks into the commit log of each running `foreachBatch` query.

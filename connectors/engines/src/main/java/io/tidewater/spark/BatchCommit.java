@@ -56,7 +56,7 @@ record BatchCommit(
     }
 
     private void commitOnce(Tidewater client, String text, WriterCommitMessage[] messages) {
-        RunningEpoch.Found epochs = RunningEpoch.find();
+        RunningEpoch.Found epochs = RunningEpoch.find(text);
         Once note = Once.of(text, epochs.own());
         String digest = Long.toHexString(Tasks.digest(messages) + Objects.hash(text, replace));
         // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.

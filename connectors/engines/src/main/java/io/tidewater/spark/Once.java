@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table notes that it has the write with some text. Most texts get a transaction's name of their own. Those of a query's
- * epochs would use the names up, so they share one, whose cursor has a bit for each. After a blank, a cursor names the query that first wrote
+ * epochs would use the names up, so they share one, whose cursor has a bit for each. After a blank, a cursor names the query that last wrote
  * a text that holds its epoch's number, or each that may have, and then that write's digest. Any other text's cursor lists its possible epochs as {@code ;QUERY@7;}.
  *
  * @param bit is null if the name is this write's alone
@@ -65,10 +65,10 @@ record Once(String name, @Nullable Integer bit) {
     /** A new query counts its epochs from 0 again, so the same text may stand for other rows, unless its digest is the same too. */
     boolean isFromAnotherQuery(String text, String digest, Map<String, String> cursors, List<RunningEpoch> epochs) {
         String cursor = Objects.requireNonNull(cursors.get(name));
-        String first = queriesOf(cursor);
-        if (first != null) {
+        String last = queriesOf(cursor);
+        if (last != null) {
             List<String> own = queriesThatNumber(text, epochs);
-            return !own.isEmpty() && own.stream().noneMatch(first::contains) && !first.endsWith(" " + digest);
+            return !own.isEmpty() && own.stream().noneMatch(last::contains) && !last.endsWith(" " + digest);
         }
         return epochs.stream().noneMatch(epoch -> cursor.contains(entryOf(epoch)))
                 && epochs.stream().anyMatch(epoch -> wasCounted(text, cursor, epoch, cursors));
@@ -76,12 +76,12 @@ record Once(String name, @Nullable Integer bit) {
 
     /** Spark replays only a query's last epoch. One that comes again after a later one may have other input. */
     boolean isOvertaken(String text, @Nullable String cursor, List<RunningEpoch> epochs) {
-        String first = queriesOf(cursor);
+        String last = queriesOf(cursor);
         return bit != null
                 && cursor != null
-                && first != null
+                && last != null
                 && bitsOf(cursor).length() > bit + 1
-                && queriesThatNumber(text, epochs).stream().anyMatch(first::contains);
+                && queriesThatNumber(text, epochs).stream().anyMatch(last::contains);
     }
 
     /** Digits amid others, as in week-05, are an epoch's number if they changed with it in the query that wrote them. */
@@ -112,8 +112,11 @@ record Once(String name, @Nullable Integer bit) {
         }
         BitSet bits = cursor == null ? new BitSet() : bitsOf(cursor);
         bits.set(bit);
-        String first = Objects.requireNonNullElse(queriesOf(cursor), queries);
-        return Base64.getEncoder().encodeToString(bits.toByteArray()) + (first.isEmpty() ? "" : " " + first);
+        // Only the highest epoch can be replayed, so its writer is the one to know.
+        String last = !queries.isEmpty() && bits.length() == bit + 1
+                ? queries
+                : Objects.requireNonNullElse(queriesOf(cursor), queries);
+        return Base64.getEncoder().encodeToString(bits.toByteArray()) + (last.isEmpty() ? "" : " " + last);
     }
 
     private static List<String> queriesThatNumber(String text, List<RunningEpoch> epochs) {

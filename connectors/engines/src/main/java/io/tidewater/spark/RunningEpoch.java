@@ -37,27 +37,32 @@ record RunningEpoch(String query, String number) {
     record Found(@Nullable RunningEpoch own, List<RunningEpoch> possible) {}
 
     /**
-     * Rows that are made of a batch tell of its query. Others may be written for any query that is in its function, since a pool's
-     * threads and Spark Connect's lack the query's properties, or keep stale ones.
+     * The writer may be any query that is in its function, since a pool's threads and Spark Connect's lack the query's properties, or
+     * keep stale ones. One comes first if the rows are made of its batches and the text holds its epoch's number.
      */
-    static Found find() {
+    static Found find(String text) {
         SparkSession session = SparkSession.active();
         var busy = new ArrayList<RunningEpoch>();
+        var linked = new ArrayList<RunningEpoch>();
+        RunningEpoch ended = null;
         try {
             List<Object> origins = sessionsOfInput(session.sparkContext());
             for (StreamExecution query :
                     session.sharedState().activeStreamingQueries().values()) {
                 var execution = query.lastExecution();
-                if (execution == null) {
+                if (execution == null || !(query.sink() instanceof ForeachBatchSink<?>)) {
                     continue;
                 }
                 var epoch = new RunningEpoch(query.id().toString(), Long.toString(execution.currentBatchId()));
-                if (session.equals(query.sparkSessionForStream()) || origins.contains(query.sparkSessionForStream())) {
-                    return new Found(epoch, List.of(epoch));
-                } else if (query.sink() instanceof ForeachBatchSink<?>
-                        && query.commitLog().get(execution.currentBatchId()).isEmpty()) {
-                    // A query that waits for input has committed its last batch.
+                boolean ownsFrame = session.equals(query.sparkSessionForStream());
+                // A query that waits for input has committed its last batch.
+                if (query.commitLog().get(execution.currentBatchId()).isEmpty()) {
                     busy.add(epoch);
+                    if ((ownsFrame || origins.contains(query.sparkSessionForStream())) && epoch.endsANumberIn(text)) {
+                        linked.add(epoch);
+                    }
+                } else if (ownsFrame) {
+                    ended = epoch;
                 }
             }
         } catch (LinkageError anotherRelease) {
@@ -66,8 +71,12 @@ record RunningEpoch(String query, String number) {
         SparkContext context = session.sparkContext();
         String query = context.getLocalProperty("sql.streaming.queryId");
         String number = context.getLocalProperty("streaming.sql.batchId");
-        RunningEpoch own = query == null || number == null ? null : new RunningEpoch(query, number);
-        return new Found(own, own != null && (busy.isEmpty() || busy.contains(own)) ? List.of(own) : busy);
+        RunningEpoch own = query == null || number == null ? ended : new RunningEpoch(query, number);
+        List<RunningEpoch> possible = linked.isEmpty() ? busy : linked;
+        if (own != null && (possible.isEmpty() || possible.contains(own))) {
+            return new Found(own, List.of(own));
+        }
+        return new Found(linked.size() == 1 ? linked.get(0) : null, possible);
     }
 
     /** A batch is a leaf of the write's plan, and holds a session that is its query's alone. */
