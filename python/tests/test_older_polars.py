@@ -1,4 +1,4 @@
-"""Polars 1.33 takes null maps for empty ones, and exports some slices as broken Arrow."""
+"""Polars 1.33 takes null maps for empty ones, knows no uuids, and exports some slices as broken Arrow."""
 
 import ctypes
 from typing import Any
@@ -7,6 +7,7 @@ from uuid import uuid4
 import polars
 import pyarrow as pa
 import pytest
+from conftest import known
 
 from tidewater import Client, TidewaterError
 
@@ -28,6 +29,26 @@ def test_a_null_map_stays_null(tw: Client, monkeypatch: pytest.MonkeyPatch) -> N
     frame = tw.scan(table).to_polars()
 
     assert frame["tags"].null_count() == 1
+    assert frame.to_dicts() == wanted.to_dicts()
+
+
+@known("Polars 1.33 cannot import a uuid column")
+def test_a_uuid_is_read_as_bytes(tw: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    columns = {"id": pa.uuid(), "deep": pa.list_(pa.struct({"id": pa.uuid()})), "by": pa.map_(pa.string(), pa.uuid())}
+    table, key = tw.create_table(f"older.t{uuid4().hex}", columns).name, uuid4()
+    with tw.stream(table, "job") as out:
+        out.append([{"id": key, "deep": [{"id": key}, None], "by": {"a": key}}, {"id": None}])
+    wanted, usual = tw.scan(table).to_polars(), polars.DataFrame
+
+    def older(rows: pa.Table) -> Any:
+        if "arrow.uuid" in str(rows.schema.types):
+            pytest.fail("Polars 1.33 raises ComputeError: cannot create series from Extension")
+        return usual(rows)
+
+    monkeypatch.setattr(polars, "DataFrame", older)
+    frame = tw.scan(table).to_polars()
+
+    assert frame["id"].drop_nulls().to_list() == [key.bytes]
     assert frame.to_dicts() == wanted.to_dicts()
 
 

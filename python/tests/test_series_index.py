@@ -126,3 +126,32 @@ def test_so_is_a_fraction_that_they_hold(tw: Client, dtype: Any) -> None:
         stream.append(pandas.Series([{"share": 0.5}], pandas.Index([0.5], name="n"), dtype))
 
     assert tw.scan(table).to_arrow().to_pylist() == [{"n": None, "share": 0.5}]
+
+
+@pytest.mark.parametrize("left", ["string", "int64", "float64", "category"])
+def test_a_series_without_rows_may_have_any_type(tw: Client, dtype: Any, left: str) -> None:
+    """`apply` leaves the type as it was if it has nothing to do."""
+    table = tw.create_table(f"series.t{uuid4().hex}", {"user": "int64", "clicks": "int64"}).name
+
+    with tw.stream(table, "job") as stream, tw.transaction(table, "batch") as out:
+        for each in (left, dtype):
+            for index in (None, USERS[:0]):
+                stream.append(pandas.Series([], index, each))
+                out.append(pandas.Series([], index, each))
+        out.commit("1")
+
+    assert tw.scan(table).to_arrow().num_rows == 0
+
+
+def test_a_transaction_takes_a_series_of_frames(tw: Client, dtype: Any) -> None:
+    table = tw.create_table(f"series.t{uuid4().hex}", {"user": "int64", "clicks": "int64"}).name
+    frames = pandas.Series([1, 2]).map(lambda clicks: pandas.DataFrame({"clicks": [clicks]}))
+
+    with tw.transaction(table, "job") as out:
+        out.append(frames)
+        out.append(pandas.Series([{"clicks": 3}], dtype=dtype))
+        out.commit("1")
+    with tw.transaction(table, "job") as out, pytest.raises(TypeError, match="append takes rows"):
+        out.append(frames.set_axis(USERS))
+
+    assert sorted(tw.scan(table).to_arrow()["clicks"].to_pylist()) == [1, 2, 3]

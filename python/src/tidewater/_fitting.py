@@ -198,6 +198,8 @@ class Fitter:
         """
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
+        if _frames.is_empty_series(rows):
+            rows = []
         levels = list(self._levels_to_keep(rows))
         if _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.

@@ -108,6 +108,12 @@ def is_series_of_objects(rows: Any) -> bool:
     return polars is not None and isinstance(rows, polars.Series) and is_beyond_arrow(rows.dtype)
 
 
+def is_empty_series(rows: Any) -> bool:
+    """With nothing to do, pandas' `apply` leaves the type that a Series had."""
+    pandas = if_imported("pandas")
+    return pandas is not None and isinstance(rows, pandas.Series) and rows.empty
+
+
 def objects_of(series: Any) -> list[Any]:
     pandas = if_imported("pandas")
     if pandas is not None and isinstance(series, pandas.Series):

@@ -14,7 +14,7 @@ import pyarrow as pa
 from ._batches import Batch, divide, encode, least_bytes, stream_of
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, OnRejected
-from ._frames import exports_arrow
+from ._frames import exports_arrow, is_series_of_objects, named_levels_of
 from ._gaining import WriterColumns
 from ._iterables import named_values
 from ._lookahead import Lookahead
@@ -138,7 +138,7 @@ class PartWriter:
 
         All is done in generators, since `map` or `groupby` would take a handler's StopIteration for an end.
         """
-        if exports_arrow(rows):
+        if exports_arrow(rows) and not _is_series_of_frames(rows):
             for piece in [rows] if _is_in_memory(rows) else _tables_of(rows):
                 yield self._fitter.fit(piece)
             return
@@ -169,6 +169,11 @@ class PartWriter:
 def _is_frame(item: Any) -> bool:
     """A pandas Series exports Arrow too, but one that is indexed by names is a row."""
     return exports_arrow(item) and named_values(item) is None
+
+
+def _is_series_of_frames(rows: Any) -> bool:
+    """Reading it frame by frame would lose a named index."""
+    return is_series_of_objects(rows) and all(_is_frame(each) for each in rows) and not named_levels_of(rows)
 
 
 def _is_in_memory(rows: Any) -> bool:
