@@ -11,5 +11,6 @@ It holds its own monitor meanwhile, which `join` needs, so the hook's second can
 
 **A thread that only read a future (N795).** A later test found the same race there, since nobody knows that thread. The hook now waits out its second if a failure was thrown at any worker.
 `theExitLingersThoughTheWorkerHasGone` failed first. A thread that takes longer to die is still missed.
+`aThreadThatIsSlowToDieFailsTheJvmToo` is its expected failure. Its daemon never gets past a `finally` block, so no timing is involved.
 
 **Cost.** The exit takes a second longer after a stream's failure in a worker.

@@ -1,4 +1,4 @@
-# N674, N675: A header of months was refused, and more first rows were lost
+# N674, N675, N893: A header of months was refused, and more first rows were lost
 
 **Found by** an independent model-run test of [N565's fix](n565-headerless-csv-with-date-order.md).
 
@@ -24,3 +24,7 @@ Numbers of up to four digits that count in steps are labels, such as `01,02,03` 
 **Cost.** A header with a single month, such as `product,01`, needs `--columns`.
 
 **Limit.** A first row that is all words, or whose codes happen to count in steps, is still a header. Nothing in the file says otherwise.
+
+**A regression (N893).** A test of that fix found `region,2024-01` refused above `12%`, since any two cells with digits and no letter counted as alike. So were the months `11,12,01`.
+A name above text must now have the same signs as one of its values, and three or more months in order are labels. `TwoReadingsTest` has six more headers.
+So a first row whose code has other signs than all below it is again a header, as in 0.3.0.

@@ -1,4 +1,4 @@
-# N832: A pandas Series in JSON was stored as one row, with a column for each label
+# N832, N894: A pandas Series in JSON was stored as one row, with a column for each label
 
 A lead from an independent model-run test of the clients.
 
@@ -12,3 +12,5 @@ Only files are judged so. A posted row or a Kafka record often has no line break
 **Test.** `test_a_series_in_json_is_not_taken_for_one_row` in `test_load_choices.py`, which failed first.
 
 **Limit.** A Series with words for labels is byte for byte a row.
+
+**Open (N894).** A test of the fix found that labels which are ISO dates, fractions or pairs still become columns, as does `orient="split", index=False`. No fix was tried, and it has no test yet.

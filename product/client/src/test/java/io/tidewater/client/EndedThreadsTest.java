@@ -97,6 +97,12 @@ class EndedThreadsTest {
         assertThat(System.currentTimeMillis() - ended).isGreaterThan(900);
     }
 
+    @Test
+    @ExpectedToFail(value = "N795: the exit waits only a second for a thread", withExceptions = AssertionError.class)
+    void aThreadThatIsSlowToDieFailsTheJvmToo() throws Exception {
+        assertThat(run(Job.class, "slow reader of a future")).endsWith("exit 1");
+    }
+
     /** A job that opens the stream for each piece of work has not learnt what the last one lost. */
     @Test
     void openingTheStreamAgainIsNotResumingIt() throws Exception {
@@ -191,6 +197,21 @@ class EndedThreadsTest {
                 return;
             }
             var begun = new CountDownLatch(1);
+            if (arguments[0].equals("slow reader of a future")) {
+                var daemon = new Thread(() -> {
+                    try {
+                        job.workApart().join();
+                    } finally {
+                        begun.countDown();
+                        // The JVM does not wait for a daemon, so it always ends first.
+                        new CompletableFuture<Void>().join();
+                    }
+                });
+                daemon.setDaemon(true);
+                daemon.start();
+                begun.await();
+                return;
+            }
             if (arguments[0].equals("late daemon")) {
                 var daemon = new Thread(() -> dieOnceAwaited(job, begun));
                 daemon.setDaemon(true);

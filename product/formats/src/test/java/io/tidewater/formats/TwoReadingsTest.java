@@ -69,6 +69,9 @@ class TwoReadingsTest {
                 "ann,5\nbo,00502\n",
                 "ann,01/02/2024\nbo,03/02/2024\n",
                 "ann,1.5,NA\nbo,2.5,7\n",
+                "ann,$900,-5%\nbo,\"$1,200.50\",7%\n",
+                "ann,NA\nbo,00502\n",
+                "ann,03,11,07\nbo,04,10,09\n",
                 "ann,NA\nbo,NA\n"
             })
     void aFirstLineThatIsSpeltLikeItsRowsIsNoHeader(String text) {
@@ -81,6 +84,12 @@ class TwoReadingsTest {
                 "product,01,02\nnuts,1,2\n",
                 "place,00,06,12,18\nOslo,1,2,3,4\n",
                 "product,10,11,12,01,02\nnuts,1,2,3,4,5\n",
+                "product,11,12,01\nnuts,1,2,3\n",
+                "product,01,02,04\nnuts,1,2,3\n",
+                "region,2024-01,2024-02\nnorth,12%,14%\n",
+                "region,2019,2024\nnorth,$900,\"$1,400\"\n",
+                "town,0-17,18-64,65+\nOslo,21%,60%,19%\n",
+                "team,2022/23,2023/24\nreds,12-4,10-6\n",
                 "product,2024-01\nnuts,1\n",
                 "product,01/02/2024,01/03/2024\nnuts,1,2\n",
                 "product,NA,EU\nnuts,1,2\n",

@@ -146,7 +146,10 @@ public final class CsvInference {
             String name = fields.get(i).name();
             boolean typed = !fields.get(i).type().equals(Type.STRING);
             if (typed || guesses.get(i).holdsMostlyCodes()) {
-                if (!(isTypedValue(name) || (typed ? CsvInput.isMissing(name) || isDigits(name) : mayBeAValue(name)))) {
+                boolean alike = typed
+                        ? isTypedValue(name) || isDigits(name)
+                        : guesses.get(i).holdsCodeLike(name);
+                if (!alike && !CsvInput.isMissing(name)) {
                     return false;
                 }
                 any = true;
@@ -154,7 +157,17 @@ public final class CsvInference {
                 any |= rows > 0 && guesses.get(i).isEmpty() && CsvInput.isMissing(name);
             }
         }
-        return any && !namesCountUp();
+        return any && !namesCountUp() && !namesAreMonths();
+    }
+
+    /** Three or more, in the order of a year that may begin with any. */
+    private boolean namesAreMonths() {
+        List<String> names = input.names();
+        List<String> months = names.stream().filter(CsvInference::isDigits).toList();
+        long turns = IntStream.range(0, months.size())
+                .filter(i -> months.get(i).compareTo(months.get((i + 1) % months.size())) >= 0)
+                .count();
+        return months.size() > 2 && turns == 1 && months.stream().allMatch(name -> name.matches("0[1-9]|1[0-2]"));
     }
 
     /** As months, hours or numbered columns do. Any two codes are a step apart, so two must be neighbours. */
