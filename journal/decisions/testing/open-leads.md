@@ -13,3 +13,8 @@ Independent model-run tests suspected each of these, and nobody has yet shown it
 | deleting | The collector of parts believes one `Date` that is over 7 days ahead, and their commit would then fail with `no_such_part`. The trash needs the node's clock to agree | read |
 | stalls | On starved cores, a delete had not ended after 150 s under extreme settings, and a checkpoint on MinIO took 146 s under overlapping faults | seen once each |
 | placement | An owner that asks again and again for its log to be read ahead could hold up a real takeover while memory is full | read |
+| repair | An `identity` that is lost after an upgrade is made again from the second bucket's, which stays at level 3 | read |
+| loads | `commit --replace` takes a file of only a newline or a byte-order mark among other files | seen once |
+| Kafka | Two equal decimal keys of a map, one a number and one Base64, lose a value | seen |
+| Kafka | The worker's CPU on Debezium's records is about 1.6 times what it was before the last fixes | one run, on a busy machine |
+| placement | With eight runnable threads for each core, three `dev` clusters had not settled after 120 s, and a look-up got 503 after a kill | seen in a crowded run of CI |
