@@ -462,6 +462,14 @@ def test_a_series_in_json_is_not_taken_for_one_row(cluster: Cluster, orient: str
     assert cluster.scan(table).num_rows == 1
 
 
+@pytest.mark.parametrize(
+    "labels", [pd.date_range("2024-01-01", periods=2), [0.25, 0.5], pd.MultiIndex.from_tuples([(1, "a"), (2, "b")])]
+)
+def test_nor_is_one_whose_labels_are_dates_fractions_or_pairs(cluster: Cluster, labels: list[object]) -> None:
+    pd.Series([5, 7], labels).to_json("x.json", date_format="iso")
+    assert b"to_frame()" in cluster.run("append", gaining(cluster, "n long"), "x.json", expect=1).stderr
+
+
 SPARKS = "out/part-00000-13939d14-fbea-49fb-84da-f7401b4a4568-c000.csv"
 
 

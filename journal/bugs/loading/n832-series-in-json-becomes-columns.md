@@ -13,4 +13,5 @@ Only files are judged so. A posted row or a Kafka record often has no line break
 
 **Limit.** A Series with words for labels is byte for byte a row.
 
-**Open (N894).** A test of the fix found that labels which are ISO dates, fractions or pairs still become columns, as does `orient="split", index=False`. No fix was tried, and it has no test yet.
+**More labels (N894).** A model-run test of the fix found that labels which are ISO dates, fractions or pairs still became columns. They are now refused too, and `test_nor_is_one_whose_labels_are_dates_fractions_or_pairs` failed first.
+`orient="split", index=False` gives only `name` and `data`, which is an ordinary row, and stays one.

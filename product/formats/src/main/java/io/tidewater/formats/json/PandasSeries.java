@@ -10,10 +10,14 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** pandas saves a Series as one object with no line break after it. Taken for a row, its labels would become columns. */
 public final class PandasSeries {
     private static final List<String> SPLIT = List.of("name", "index", "data");
+
+    /** A number, an ISO date or time, or several keys. */
+    private static final Pattern LABEL = Pattern.compile("-?\\d[\\d.:TZ+-]*|\\(.*\\)");
 
     private PandasSeries() {}
 
@@ -28,7 +32,8 @@ public final class PandasSeries {
             int count = 0;
             for (JsonToken value = parser.nextValue(); value != JsonToken.END_OBJECT; value = parser.nextValue()) {
                 String name = parser.currentName();
-                numbered &= value != JsonToken.START_OBJECT && name.matches("-?\\d+") && !isColumn.test(name);
+                numbered &=
+                        value != JsonToken.START_OBJECT && LABEL.matcher(name).matches() && !isColumn.test(name);
                 split &= count == SPLIT.indexOf(name)
                         && (count == 0 || (value == JsonToken.START_ARRAY && !isColumn.test(name)));
                 if (!numbered && !split) {
