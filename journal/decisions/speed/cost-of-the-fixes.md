@@ -62,3 +62,37 @@ The same method, with 0a96f8c3, after which only one condition in a takeover cha
 
 **The median checkpoint p99 is 23% longer, the nodes use 11% more CPU, and the steady bill is 81% higher.** The ranges of the first two overlap, and the earlier comparisons showed less, so three runs cannot say how much of that
 is the fixes'. In the first released run the stand-in store's cores were full for half of the burst. Only the hot table has several tablets, and so waits for [the mark before an offer](../../bugs/repair/loss-that-only-another-shard-shows.md).
+
+## The fixes since 0.3
+
+The same method with `--check 0/8`, on release 0.3 (9cbbed40) and df4663c8. Every run passed its checks, and none is left out. Figures that are worse in the median are in bold.
+
+| | 0.3 | with the fixes |
+| --- | --- | --- |
+| seed | 8994; 8793; 3152 | 30483; 31927; 29307 |
+| checkpoint p50, ms | 1,221; 1,230; 978 | 1,127; 1,159; 1,136 |
+| checkpoint p99 | 1,843; 1,863; 1,373 | 1,520; 1,692; 1,558 |
+| the hot table's checkpoint | 1,509; 2,175; 1,339 | **1,561; 1,747; 1,434** |
+| append p50 | 205; 200; 198 | 202; 197; 198 |
+| append p99 | 379; 348; 349 | 358; 342; 344 |
+| append p99 in the burst | 471; 414; 397 | **473; 430; 340** |
+| the longest gap in writes | 480; 546; 391 | **484; 518; 385** |
+| scan p50, of 90 | 96; 105; 101 | **128; 86; 116** |
+| scan p99 | 548; 376; 309 | **376; 424; 443** |
+| base scan p50, of 31 to 51 | 215; 195; 180 | 169; 178; 186 |
+| p99 until read | 2,081; 1,974; 1,499 | 1,712; 1,827; 1,745 |
+| nodes' cores before the burst | 3.32; 2.88; 2.77 | **2.97; 3.11; 2.97** |
+| nodes' cores when steady | 3.32; 2.84; 2.73 | **2.93; 3.03; 2.96** |
+| nodes' cores overall | 3.68; 3.16; 2.99 | **3.22; 3.31; 3.25** |
+| the largest node, MB | 6,143; 5,928; 6,078 | 6,454; 5,928; 5,928 |
+| PUTs | 23,315; 22,923; 23,311 | 23,450; 23,215; 23,311 |
+| GETs | 19,952; 19,938; 19,928 | **20,084; 20,238; 20,260** |
+| dollars an hour between bursts | 6.74; 6.58; 6.71 | 6.79; 6.68; 6.69 |
+| dollars an hour with the burst | 10.06; 9.91; 10.06 | **10.12; 10.03; 10.07** |
+| waiting for the host's cores, s | 19.0; 4.6; 7.6 | 0.8; 2.8; 2.6 |
+
+**Scan p50 is 15% slower and GETs are 1.5% more.** Those medians lie above 0.3's range, as does the bill with the burst, by a cent. Only the GETs are higher in every run. The other worse medians lie within 0.3's range.
+The largest node and the highest bills of all six runs were with the fixes.
+
+The median checkpoint p99 is 15% shorter, which shows no gain: it lies within 0.3's range, and the host kept 0.3's runs waiting longer. A like comparison with the earlier cdb81901 had it 8% longer (1,632; 1,760; 1,565 against 1,510; 1,865; 1,405),
+and scan p50 15% slower then too (106 against 92). This load meets no fault and uses neither the connectors nor the Python client, so it does not time the fixes to those.
