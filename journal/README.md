@@ -369,6 +369,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N841: After a float was widened, `rows_replaced` gave a filter that missed the replaced rows](bugs/table/n841-a-widened-float-changed-a-filter.md)
 - [N842: A holder whose filter could never hold again was told to try again](bugs/table/n842-a-holder-was-told-to-try-again.md)
 - [N843: A partition field got a second name beside a column that had it in capitals](bugs/table/n843-a-partition-field-got-a-second-name.md)
+- [N855, N904: A renamed column's name joined the keyword beside it in a filter](bugs/table/n855-a-new-name-joined-a-keyword.md)
 - [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
 - [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
 - [A rename ended a table's expiry until its next look](bugs/table/rename-ends-an-expiry.md)
@@ -670,11 +671,21 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N726, N727: A Java thread that died of a future's error gave exit 0](bugs/clients/n726-java-thread-that-reads-a-future-exits-0.md)
 - [N728, N792: A Series' text labels were refused, and its text times became null](bugs/clients/n728-series-labels-and-text-times.md)
 - [N751, N754, N755: Three kinds of Kafka JSON passed the sink's checks, and were stored changed](bugs/clients/n751-kafka-json-that-passed-unchecked.md)
-- [N756, N757, N834: Older releases of pandas and Polars lost values](bugs/clients/n756-n757-older-pandas-and-polars.md)
+- [N756, N757, N834, N892: Older releases of pandas and Polars lost values](bugs/clients/n756-n757-older-pandas-and-polars.md)
 - [N821, N753: With `consumer.enable.auto.commit=true`, the Kafka sink lost rows in a kill](bugs/clients/n821-kafka-automatic-commits.md)
 - [N822: After a restore to before an unclean election, the Kafka sink missed the records that had reused offsets](bugs/clients/n822-kafka-restore-to-before-an-election.md)
 - [N833: Any reopening of a stream excused a Python worker's loss](bugs/clients/n833-any-reopening-excused-a-python-worker.md)
 - [N861: Spark's `once` skipped batches after a checkpoint folder was put back](bugs/clients/n861-spark-once-after-a-folder-is-put-back.md)
+- [N871: The Kafka sink refused raw text that looked like JSON with a schema](bugs/clients/n871-kafka-raw-text-refused.md)
+- [N872: A Kafka number with a leading zero was stored as invalid JSON text, and could make no column](bugs/clients/n872-kafka-leading-zero-in-json-text.md)
+- [N873: After a restore to before a move to a Kafka mirror, the advised reset doubled every earlier row](bugs/clients/n873-kafka-restore-to-before-a-mirror.md)
+- [N874: After a restore and a clean broker restart, the Kafka task failed on a record that was skipped long before](bugs/clients/n874-kafka-restore-rereads-a-skipped-record.md)
+- [N875: A reset doubled rows on a Kafka mirror that renames the topic, and does after a move back](bugs/clients/n875-kafka-reset-on-a-renamed-mirror.md)
+- [N876: A Kafka worker that was killed while it refilled a restored table lost the records that had reused offsets](bugs/clients/n876-kafka-kill-in-the-refill.md)
+- [N891, N895: Spark's `once` took an idle query for the writer](bugs/clients/n891-spark-once-beside-an-idle-query.md)
+- [N896: Spark's `once` took the query that made a lookup for the writer](bugs/clients/n896-spark-once-with-a-lookup-from-another-query.md)
+- [N897: A Spark query that got past an equal first batch could not replay its own](bugs/clients/n897-spark-replay-refused-after-an-equal-first-batch.md)
+- [N911, N913: Spark's `once` takes another busy query for the writer, and refuses a rightful repeat (open)](bugs/clients/n911-spark-once-beside-a-busy-query.md)
 - [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
@@ -751,10 +762,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N562, N677: A tab-separated file of one text column was stored with its index in each value](bugs/loading/n562-one-column-tsv-keeps-its-index.md)
 - [N564: A load left out a pandas index of ids (partly open)](bugs/loading/n564-pandas-index-of-ids-is-dropped.md)
 - [N565: With `--date-order`, a CSV file without a header lost its first row](bugs/loading/n565-headerless-csv-with-date-order.md)
-- [N674, N675: A header of months was refused, and more first rows were lost](bugs/loading/n674-n675-months-and-first-rows.md)
+- [N674, N675, N893: A header of months was refused, and more first rows were lost](bugs/loading/n674-n675-months-and-first-rows.md)
 - [N676: A pandas index of ids was still lost in three ways](bugs/loading/n676-index-of-ids-is-still-lost.md)
 - [N831: Spark's default CSV loaded with its backslashes doubled](bugs/loading/n831-sparks-backslashes.md)
-- [N832: A pandas Series in JSON was stored as one row, with a column for each label](bugs/loading/n832-series-in-json-becomes-columns.md)
+- [N832, N894: A pandas Series in JSON was stored as one row, with a column for each label](bugs/loading/n832-series-in-json-becomes-columns.md)
+- [N912: `table create --like` takes a first row with other signs for a header (open)](bugs/loading/n912-a-first-row-with-other-signs.md)
 - [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
 - [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
 - [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
@@ -822,6 +834,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N845: A drop ignored its `dry_run`, and a replacement its second filter](bugs/server/n845-ignored-input-removed-rows.md)
 - [N852: A new owner that had not heard of level 4 stopped its shard on a broken invariant](bugs/server/n852-a-new-owner-had-not-heard-of-the-level.md)
 - [N853: After an accepted loss, a writer was told that its good rows were bad](bugs/server/n853-a-lost-schema-made-good-rows-bad.md)
+- [N901, N902: Changes that took turns wedged a table, and held up its namesake](bugs/server/n901-changes-that-took-turns-wedged-a-table.md)
+- [N903, N921: `apply-retention --overwrite` passed over a mistake that was still under way](bugs/server/n903-apply-retention-passed-over-a-mistake-under-way.md)
 - [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
 - [K148: posts that raced for one key each added their columns](bugs/server/racing-posts-add-columns.md)
 - [A post's repeat was judged in the wrong schema, and refused posts added columns](bugs/server/repeats-of-a-post-across-a-change.md)
@@ -920,10 +934,19 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N773: An overtaken run deleted every file of a backup that had only dropped tables](bugs/repair/n773-overtaken-run-deletes-dropped-tables.md)
 - [N775: Putting back a lost part of the index during a run erased its dropped tables](bugs/repair/n775-put-back-during-a-run.md)
 - [N776: A backup that lost its notes and its dropped part had those tables' files deleted](bugs/repair/n776-lost-index-erases-dropped-tables.md)
+- [N777: A damaged record of an old restore stopped every backup, and `verify` called the cluster sound](bugs/repair/n777-damaged-restore-entry.md)
 - [N811: A loss that was accepted in one child excused an older loss in its sibling](bugs/repair/n811-second-accept-loss-excuses-a-sibling.md)
 - [N812: A backup that lost its `stripe` object could be neither restored nor continued](bugs/repair/n812-backup-without-its-stripe.md)
 - [N813: Copying `identity` to a lost `cluster` took an upgraded cluster back to level 3](bugs/repair/n813-copied-identity-lowers-the-level.md)
+- [N815: A restore with a slow clock expired the staged parts](bugs/repair/n815-slow-clock-expires-restored-parts.md)
+- [N816: The lost entry of a failed run hid a whole backup](bugs/repair/n816-lost-entry-of-a-failed-run.md)
+- [N817: A restore stopped at a damaged `cluster` or `identity`](bugs/repair/n817-damaged-cluster-stops-a-restore.md)
+- [N818: A restore stops at a damaged `stripe` or `buckets/N` (open)](bugs/repair/n818-damaged-place-stops-a-restore.md)
+- [N819: After a killed backup of 0.3, runs exit with 1 (open)](bugs/repair/n819-killed-backup-of-the-last-release.md)
 - [N854: After `accept-loss`, a split shard cannot change owner while its parent's bucket is down (open)](bugs/repair/n854-a-repaired-child-waits-for-its-parents-bucket.md)
+- [N881: A node took a backup that had lost its `stripe`](bugs/repair/n881-node-takes-a-backup.md)
+- [N882: With `--trust-copies`, a damaged copy of a pack failed every run](bugs/repair/n882-trusting-run-and-a-damaged-pack.md)
+- [N883: With lost notes, `restore --table` denied that a dropped table was in the backup](bugs/repair/n883-lost-notes-pass-for-no-table.md)
 - [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
 - [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
 - [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)

@@ -444,6 +444,15 @@ def test_no_table_is_made_like_a_first_row_of_codes(cluster: Cluster) -> None:
     assert b"looks like a row of values" in said
 
 
+@known("N912: a first row whose signs differ from the later rows' is like a header such as 2024-01 above 12%")
+def test_no_table_is_made_like_a_first_row_with_a_longer_code(cluster: Cluster) -> None:
+    place("x.csv").write_text("ann,02134-1234\nbo,02135\ncy,02136\n")
+    command = [LAUNCHER, "table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv"]
+    made = subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
+    with the_fault():
+        assert made.returncode == 1
+
+
 @pytest.mark.parametrize("index", [True, False])
 def test_names_may_hold_more_commas_than_the_header_has_tabs(cluster: Cluster, index: bool) -> None:
     pd.DataFrame({"id": [1], "town, county, state, land": ["a, b, c, d"]}).to_csv("x.csv", sep="\t", index=index)

@@ -520,6 +520,33 @@ def test_once_takes_no_query_that_waits_for_input_for_the_writer(
     assert ids_of(client, "web.waiting") == [0]
 
 
+@known("N913: with no sign of its own query, a write may be any busy query's")
+def test_once_lets_a_job_repeat_itself_with_other_rows_beside_a_busy_query(
+    spark: SparkSession, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.beside_busy", "id long")
+    refusals: list[str] = []
+
+    # Its thread is older than the queries, and so has none of their properties.
+    with ThreadPoolExecutor(1) as job:
+        job.submit(lambda: None).result()
+
+        def backfill(row: int) -> None:
+            write(spark.range(row, row + 1), once="backfill-10").save("web.beside_busy")
+
+        def meanwhile(row: int, _frame: DataFrame, _epoch: int) -> None:
+            if failure := job.submit(backfill, row).exception():
+                refusals.append(str(failure))
+
+        run_new_query(spark, tmp_path / "first", partial(meanwhile, 0))
+        assert refusals == []
+        run_new_query(spark, tmp_path / "second", partial(meanwhile, 1))
+
+    assert all("from another query" in refusal for refusal in refusals)
+    with the_fault():
+        assert refusals == []
+
+
 def test_once_takes_no_query_that_made_a_lookup_for_the_writer(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:

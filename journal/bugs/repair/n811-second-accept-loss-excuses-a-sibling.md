@@ -12,3 +12,5 @@ The node then started without a word, and a table of the other child lacked its 
 **Test.** `test_a_loss_that_was_accepted_in_a_child_excuses_none_that_its_sibling_inherited` failed before.
 
 **Cost.** One more listing for each shard in a run. The disk does not say which child's rows it shows, so the third run names the tables of both.
+
+**A first version hung `UndoneChildTest`,** which a whole run of CI showed. It stored the notes from a listing's callback, on the store's own thread, and that test waits for each write. The command now lists first, and writes from its own thread, as it does everywhere else. The test is unchanged.

@@ -1,4 +1,4 @@
-# N903: `apply-retention --overwrite` passed over a mistake that was still under way
+# N903, N921: `apply-retention --overwrite` passed over a mistake that was still under way
 
 **Found by** an independent model-run test of N731's fix. 0.3.0 has the same code.
 
@@ -11,3 +11,4 @@
 **Test.** `CorrectedRulesTest.aDefaultThatIsAppliedAgain…` and `test_overwriting_waits_for_a_change_that_was_under_way` failed first.
 
 **Cost.** One more call for each such table. As with N731, the mistake holds for the moment between its landing and its correction, and rows that it removes then are gone.
+A model-run test of the fix found two more costs, which stay. A dry run with `overwrite` now needs an `admin` token (N921). And one table's stuck change made the command take 30 s, against 3 s.

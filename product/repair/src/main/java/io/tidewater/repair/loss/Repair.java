@@ -255,9 +255,13 @@ public final class Repair {
 
     /** A node's disk may yet show that one of them had gone further. It is heeded until a run has named that shard's tables. */
     private void noteWholeLogs(List<DamagedLog> shards) {
-        await(Futures.all(shards.stream()
+        List<List<String>> notes = await(Futures.all(shards.stream()
                 .filter(left -> !left.isShort())
-                .map(this::noteThatItIsWhole)
+                .map(this::notesThatItIsWhole)
+                .toList()));
+        await(Futures.all(notes.stream()
+                .flatMap(List::stream)
+                .map(key -> store.upload(key, new byte[0]))
                 .toList()));
         await(Futures.all(shards.stream()
                 .filter(DamagedLog::isShort)
@@ -266,15 +270,14 @@ public final class Repair {
     }
 
     /** It takes over its ancestors' notes, since those go with a loss in any of their descendants. */
-    private CompletableFuture<List<Void>> noteThatItIsWhole(DamagedLog left) {
+    private CompletableFuture<List<String>> notesThatItIsWhole(DamagedLog left) {
         ShardId shard = left.shard();
         String own = Keys.foundWhole(shard, left.manifest().incarnation())
                 + left.manifest().position();
         return store.list(Keys.foundWholeIn(shard))
-                .thenCompose(keys -> Futures.all(Stream.concat(
+                .thenApply(keys -> Stream.concat(
                                 Stream.of(own), keys.stream().flatMap(key -> Keys.inheritedNote(key, shard).stream()))
-                        .map(key -> store.upload(key, new byte[0]))
-                        .toList()));
+                        .toList());
     }
 
     private CompletableFuture<Void> forgetThatItWasWhole(ShardId shard) {
