@@ -241,7 +241,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
-- [The long runs, on 0.4 before its last fixes](decisions/testing/long-runs-of-0.4.md)
+- [The long runs on 0.4](decisions/testing/long-runs-of-0.4.md)
 - [The scripts that showed earlier faults, run again on 0.3.0](decisions/testing/old-reproductions-run-again.md)
 - [Leads that are still open](decisions/testing/open-leads.md)
 - [Promises that disagreed, or had been dropped](decisions/testing/promises-that-disagreed-or-were-dropped.md)

@@ -1,6 +1,6 @@
 # N854: After `accept-loss`, a split shard cannot change owner while its parent's bucket is down (open)
 
-**Found by** seed 43008087, among the new seeds that were run on 0.4.
+**Found by** seed 43008087, among the new seeds that were run on 0.4. Seed 61004183 later looked the same.
 
 **How it showed.** A loss was accepted, a bucket later broke for good, and a node was paused. One of its shards, whose log was in a sound bucket, was never served again while the other stayed down. No row was lost.
 

@@ -1,6 +1,6 @@
-# The long runs, on 0.4 before its last fixes
+# The long runs on 0.4
 
-An independent model-run review of the fault tests made these runs side by side, on seven crowded cores.
+An independent model-run review of the fault tests made the first of these runs side by side, before the last fixes, on seven crowded cores.
 
 ## Mutations
 
@@ -33,3 +33,15 @@ It passed, through 20 faults: 29,280,000 rows, none lost, doubled or wrong, and 
 
 Before the fix it rose from 155 to 219. Single readings now lie between 138 and 185, so a slow creep is not ruled out. Most of the rise is in byte arrays.
 Its waits show nothing, since the other runs took its cores: the append p99 was 7 s. The store took 10 GB of disk.
+
+## Later runs
+
+25,500 more seeds, from 41000000, 42000000 and 43000000, gave five failures: N773, N851, N852, N853 and N854. The last stays open.
+After the last change to the node, 25,000 more, from 61000000, 62000000 and 63000000, gave one. That is seed 61004183, whose trace has the same steps and the same warning as N854.
+Only the order of `accept-loss`'s requests and a rule for loading JSON changed after those. All 73 mutations were caught again.
+
+Of the 78 scripts of N101 to N171, 74 passed, two of them at a second try after they could not run. N154 and N163 still show.
+N147's ends at the refusal that its fix gives, and N142's can no longer get its job ahead of its input. They ran before the last fixes.
+
+An independent model-run check of a record against the promises found no violation before the last fixes. After them, seven of its nine stages held.
+The other two flagged only the new refusal of an HTTP replacement without a body. One held once it allowed for that, and the other, which fuzzes values, was not run again.
