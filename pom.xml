@@ -20,10 +20,10 @@
     <module>product/lake</module>
     <module>product/repair</module>
     <module>product/server</module>
-    <module>product/blob</module>
+    <module>tools/blob</module>
     <module>proof/simulator</module>
-    <module>product/cluster</module>
-    <module>product/bench</module>
+    <module>tools/cluster</module>
+    <module>tools/bench</module>
     <module>product/cli</module>
     <module>connectors/kafka</module>
     <module>connectors/engines</module>

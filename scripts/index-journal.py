@@ -99,6 +99,7 @@ def broken_links() -> list[str]:
         *ROOT.glob("examples/*.md"),
         *ROOT.glob("workloads/*.md"),
         *ROOT.glob("product/*/*.md"),
+        *ROOT.glob("tools/*/*.md"),
         *ROOT.glob("proof/*/*.md"),
         *JOURNAL.rglob("*.md"),
     ]

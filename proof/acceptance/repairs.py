@@ -88,7 +88,7 @@ def await_heartbeats(cluster: FrailCluster) -> None:
     wait_until(have_changed_twice, "heartbeats")
 
 
-def forget_landmarks(cluster: FrailCluster) -> None:
+def forget_written_positions(cluster: FrailCluster) -> None:
     """As if the nodes came back on empty disks."""
     for folder in cluster.directory.glob("*/landmarks"):
         shutil.rmtree(folder, ignore_errors=True)
@@ -97,7 +97,7 @@ def forget_landmarks(cluster: FrailCluster) -> None:
 def put_back(cluster: FrailCluster, objects: dict[str, bytes], witnessed: bool = False) -> None:
     """Leaves exactly these, and unless it is `witnessed`, nothing on the nodes' disks that shows more."""
     if not witnessed:
-        forget_landmarks(cluster)
+        forget_written_positions(cluster)
     delete(cluster, cluster.keys(""))
     for key, content in objects.items():
         cluster.on_object("PUT", key, content)

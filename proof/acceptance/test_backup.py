@@ -22,7 +22,7 @@ import spread_fixture
 from conftest import running
 from frail import BUCKET, FrailCluster, StoreRequest, behave
 from harness import KEY_ID, PATIENCE_S, ROOT, wait_until
-from repairs import NO_PACKS, TABLE, Writer, forget_landmarks, notes, post, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, forget_written_positions, notes, post, stop_nodes
 
 VAULT, NEW = "s3://lake/vault", "s3://lake/new"
 TWO = "s3://lake/frail,s3://lake/second"
@@ -459,7 +459,7 @@ def test_a_cluster_that_was_wound_back_without_a_trace_does_not_replace_its_back
 
     assert "has been wound back" in refusal(frail, "backup", "--to", VAULT)
     # On empty disks nodes see nothing wrong, and fill the same positions again.
-    forget_landmarks(frail)
+    forget_written_positions(frail)
     frail.start_nodes()
     for _ in range(5):
         add_rows(frail, tables, checkpoint=False)

@@ -8,7 +8,7 @@ import tidewater
 from frail import FrailCluster
 from harness import PATIENCE_S
 from known import known, the_fault
-from repairs import TABLE, create, forget_landmarks, notes, stop_nodes
+from repairs import TABLE, create, forget_written_positions, notes, stop_nodes
 from test_buckets import TWO, copy, fill
 
 
@@ -27,7 +27,7 @@ def test_a_client_sends_no_rows_to_a_copy_at_the_originals_addresses(frail: Frai
             stream.append([{"note": "during the drill"}])
         acknowledged.append("during the drill")
     stop_nodes(frail)
-    forget_landmarks(frail)
+    forget_written_positions(frail)
 
     frail.start_nodes()
 

@@ -7,7 +7,7 @@ from uuid import uuid4
 from frail import FrailCluster, StoreRequest
 from harness import wait_until
 from known import known, the_fault
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_written_positions
 from test_accept_loss import AWAY
 from test_backup import NEW, VAULT, connect
 
@@ -58,7 +58,7 @@ def test_a_home_that_has_lost_its_newest_version_is_not_served_short(frail: Frai
     # As if no heartbeat had been due since.
     for key, heartbeat in heartbeats.items():
         frail.on_object("PUT", key, heartbeat)
-    forget_landmarks(frail)
+    forget_written_positions(frail)
     assert frail.json("accept-loss", "--dry-run")["tables"] == [TABLE]
     before = len(frail.log())
 

@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 import tidewater
-from tidewater._router import Router
+from tidewater._net._router import Router
 
 from frail import FrailCluster
 from harness import LAUNCHER, wait_until

@@ -10,7 +10,7 @@ from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_landmarks
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_written_positions
 from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
 
@@ -28,7 +28,7 @@ def test_a_log_that_loses_its_end_as_every_node_dies_is_not_served_short(frail: 
     # As if no heartbeat had been due since.
     for key, heartbeat in heartbeats.items():
         frail.on_object("PUT", key, heartbeat)
-    forget_landmarks(frail)
+    forget_written_positions(frail)
 
     plan = frail.json("accept-loss", "--dry-run")
     with the_fault():

@@ -20,7 +20,7 @@ from repairs import (
     copy,
     create,
     delete,
-    forget_landmarks,
+    forget_written_positions,
     notes,
     post,
     put_back,
@@ -403,7 +403,7 @@ def wake_and_expect_the_backup(cluster: FrailCluster) -> None:
     assert notes(cluster) == ["kept", "new"]
     stop_nodes(cluster)
     assert cluster.json("accept-loss", "--dry-run") == {"accepted": []}
-    forget_landmarks(cluster)  # A node may have woken to note one of the undone history.
+    forget_written_positions(cluster)  # A node may have woken to note one of the undone history.
     cluster.start_nodes()
     assert notes(cluster) == ["kept", "new"]
 
@@ -499,7 +499,7 @@ def test_a_node_that_wakes_before_accept_loss_has_ended_does_not_serve_an_undone
         kill_accept_loss_at(frail, killed_at)
 
     wake_and_expect_no_owner(frail, f"{parent}[ab]")
-    forget_landmarks(frail)
+    forget_written_positions(frail)
 
     frail.run("accept-loss", "--yes")
     frail.run("verify")

@@ -27,7 +27,8 @@ def lose_a_row_without_trace(frail: FrailCluster, splits: int = 0) -> dict[str, 
     writer.append("lost")
     last = max(frail.keys(f"^shards/{shard}/log/"))
     wait_until(
-        lambda: any(last in file.read_text() for file in frail.directory.glob(f"0/landmarks/*/{shard}")), "the landmark"
+        lambda: any(last in file.read_text() for file in frail.directory.glob(f"0/landmarks/*/{shard}")),
+        "the written position",
     )
     frail.kill_nodes()
     whole = copy(frail)

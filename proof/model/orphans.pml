@@ -9,24 +9,24 @@
  * most one FLAW_* to break a rule.
  */
 
-#define LOTS 4
+#define UPLOADS 4
 #define NEW 2                        /* the table that is being created, in the lower half */
 #define TABLE_OF(n) (n == 3 -> NEW : (n == 2 -> 1 : 0))
 #define CHILD_OF(t) (t == 1 -> 1 : 0)
 #define BIT(n) (1 << n)
 
-/* The log's state. Sets of tables and of lots are bytes. */
+/* The log's state. Sets of tables and of upload ids are bytes. */
 bool ended;
 byte tables = 3;
 byte sealed;
 byte dropped;
-byte announced;                      /* lots that a creation has logged in advance */
+byte announced;                      /* upload ids that a creation has logged in advance */
 byte committed;                      /* the ledger */
 
-/* The store. A key gives its table, bucket, epoch and lot. */
+/* The store. A key gives its table, bucket, epoch and upload id. */
 byte buckets = 1;
 byte stored;
-byte bucketOf[LOTS];
+byte bucketOf[UPLOADS];
 
 byte live;
 byte inTime;                         /* stored before anybody looked */
@@ -100,7 +100,7 @@ proctype Sweep(byte child) {
 #endif
     looked = true; orphans = ~committed
   }
-  for (n : 0 .. LOTS - 1) {
+  for (n : 0 .. UPLOADS - 1) {
     d_step {
       if
       :: (orphans & BIT(n)) && IN_A_LISTED_BUCKET(n) && HAS_THE_LEDGER(child) && IS_LOOKED_FOR(n, child) -> remove(n)

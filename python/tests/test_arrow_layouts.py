@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pytest
 
 from tidewater import Client, TidewaterError
-from tidewater._frames import sliceable
+from tidewater._values._frames import sliceable
 
 NODES = 1
 TIMES = pa.array([1000, 1001], pa.timestamp("ns"))

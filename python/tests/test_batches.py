@@ -15,9 +15,10 @@ import pyarrow as pa
 import pytest
 from every_type import ROWS, SCHEMA
 
-from tidewater import Client, ErrorCode, TidewaterError, _schema
-from tidewater._batches import MAX_BATCH_BYTES, encode
-from tidewater._fitting import Fitter, OnRejected, schema_of
+from tidewater import Client, ErrorCode, TidewaterError
+from tidewater._values import _schema
+from tidewater._values._batches import MAX_BATCH_BYTES, encode
+from tidewater._values._fitting import Fitter, OnRejected, schema_of
 
 NODES = 1
 TABLE = pa.Table.from_pylist(ROWS, SCHEMA)

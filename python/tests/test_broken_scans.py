@@ -10,7 +10,8 @@ import pyarrow as pa
 import pytest
 from conftest import known
 
-from tidewater import Client, ErrorCode, TidewaterError, _scan
+from tidewater import Client, ErrorCode, TidewaterError
+from tidewater._read import _scan
 
 COLUMNS = {"id": pa.int32(), "point": pa.list_(pa.struct({"x": pa.int32()})), "padding": pa.string()}
 ROWS = 3000

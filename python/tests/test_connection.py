@@ -8,11 +8,12 @@ from typing import Any
 import pytest
 from fake_clock import FakeClockLoop
 
-from tidewater import TidewaterError, _wire
-from tidewater._links import Links
-from tidewater._protocol import Health, Message
-from tidewater._timing import now
-from tidewater._wire import Kind
+from tidewater import TidewaterError
+from tidewater._net import _wire
+from tidewater._net._links import Links
+from tidewater._net._protocol import Health, Message
+from tidewater._net._timing import now
+from tidewater._net._wire import Kind
 
 ALLOWANCE = 1000
 

@@ -13,8 +13,10 @@ import pytest
 from conftest import Cluster
 from test_values import post
 
-from tidewater import Client, TidewaterError, _parquet, _schema
-from tidewater._batches import stream_of
+from tidewater import Client, TidewaterError
+from tidewater._read import _parquet
+from tidewater._values import _schema
+from tidewater._values._batches import stream_of
 
 NODES = 1
 ARROW = "application/vnd.apache.arrow.stream"

@@ -9,7 +9,7 @@ from conftest import Cluster
 from test_values import post
 
 from tidewater import Client, TidewaterError
-from tidewater._batches import stream_of
+from tidewater._values._batches import stream_of
 
 NODES = 1
 

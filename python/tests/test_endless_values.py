@@ -12,7 +12,8 @@ import polars
 import pyarrow as pa
 import pytest
 
-from tidewater import Client, ErrorCode, TidewaterError, _fitting, _iterables
+from tidewater import Client, ErrorCode, TidewaterError
+from tidewater._values import _fitting, _iterables
 
 NODES = 1
 COLUMNS = {"id": pa.int64(), "text": pa.string(), "list": pa.list_(pa.int64()), "box": pa.struct({"n": pa.int64()})}

@@ -18,7 +18,9 @@ from conftest import Cluster
 from yarl import URL
 
 import tidewater
-from tidewater import Client, Receipt, TidewaterError, _duckdb, _parquet, _store
+from tidewater import Client, Receipt, TidewaterError
+from tidewater._net import _store
+from tidewater._read import _duckdb, _parquet
 
 NODES = 1
 FILES, ROWS_IN_A_FILE = 4, 1500

@@ -10,10 +10,10 @@ import pytest
 from fake_clock import FakeClockLoop
 
 from tidewater import TidewaterError
-from tidewater._batches import Batch
-from tidewater._pipeline import Pipeline
-from tidewater._protocol import Message, Watcher
-from tidewater._router import Router
+from tidewater._net._protocol import Message, Watcher
+from tidewater._net._router import Router
+from tidewater._values._batches import Batch
+from tidewater._write._pipeline import Pipeline
 
 FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fixtures.json").read_text())
 

@@ -13,9 +13,10 @@ import pytest
 from aiohttp import web
 
 import tidewater
-from tidewater import ErrorCode, TidewaterError, _wire
-from tidewater._protocol import Message
-from tidewater._wire import Kind
+from tidewater import ErrorCode, TidewaterError
+from tidewater._net import _wire
+from tidewater._net._protocol import Message
+from tidewater._net._wire import Kind
 
 FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fixtures.json").read_text())
 

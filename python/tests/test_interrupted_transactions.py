@@ -11,7 +11,8 @@ import pyarrow as pa
 import pytest
 from test_signals import Preempted, preempt, with_signal
 
-from tidewater import Client, TidewaterError, Transaction, _parts
+from tidewater import Client, TidewaterError, Transaction
+from tidewater._write import _parts
 
 NODES = 1
 

@@ -10,12 +10,12 @@ from test_full_node import Node
 from test_native import draw, draw_field
 
 from tidewater import ErrorCode, TidewaterError
-from tidewater._batches import Batch, encode
-from tidewater._joining import can_join, join
-from tidewater._native import Encoder
-from tidewater._pipeline import Pipeline
-from tidewater._protocol import Message
-from tidewater._router import Router
+from tidewater._net._protocol import Message
+from tidewater._net._router import Router
+from tidewater._values._batches import Batch, encode
+from tidewater._values._native import Encoder
+from tidewater._write._joining import can_join, join
+from tidewater._write._pipeline import Pipeline
 
 BAD = -1
 
@@ -118,7 +118,7 @@ def test_batches_that_cannot_be_joined_are_sent_singly(monkeypatch: pytest.Monke
     def run_out_of_memory(_: object) -> Batch:
         raise MemoryError
 
-    monkeypatch.setattr("tidewater._pipeline.join", run_out_of_memory)
+    monkeypatch.setattr("tidewater._write._pipeline.join", run_out_of_memory)
     node = SlowNode(10)
 
     assert write_each_second(node, BATCHES) == [101, 102, 103, 103, 105]

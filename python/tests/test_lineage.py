@@ -10,11 +10,12 @@ from typing import Any
 import pytest
 from fake_clock import FakeClockLoop
 
-from tidewater import ErrorCode, TidewaterError, _wire
-from tidewater._links import Links
-from tidewater._protocol import Health, Message
-from tidewater._router import Router
-from tidewater._wire import Kind
+from tidewater import ErrorCode, TidewaterError
+from tidewater._net import _wire
+from tidewater._net._links import Links
+from tidewater._net._protocol import Health, Message
+from tidewater._net._router import Router
+from tidewater._net._wire import Kind
 
 DROP: Message = {"op": "drop_table"}
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 from tidewater import Client
-from tidewater._native import Encoder
+from tidewater._values._native import Encoder
 
 NODES = 1
 VALUES: list[tuple[pa.DataType, list[Any]]] = [

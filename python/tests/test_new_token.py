@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from tidewater import ErrorCode, TidewaterError
-from tidewater._http import Http
+from tidewater._net._http import Http
 
 
 def test_a_dial_is_to_be_tried_again_if_its_refusal_has_ended() -> None:

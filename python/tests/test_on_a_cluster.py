@@ -13,9 +13,9 @@ from every_type import ROWS, SCHEMA
 
 import tidewater
 from tidewater import Client, TidewaterError
-from tidewater._cluster import RouteTable
-from tidewater._http import Http, WebSocket
-from tidewater._protocol import position_of
+from tidewater._net._cluster import RouteTable
+from tidewater._net._http import Http, WebSocket
+from tidewater._net._protocol import position_of
 
 IDS = pa.schema({"id": "int64"})
 

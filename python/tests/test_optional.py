@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidewater._frames import is_frame_of
+from tidewater._values._frames import is_frame_of
 
 
 def test_a_half_imported_library_is_waited_for(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

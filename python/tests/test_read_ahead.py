@@ -11,7 +11,7 @@ from tidewater import Client
 # The link is slow, so that a read is under way when the job ends.
 JOB = """
     import asyncio, duckdb
-    from tidewater import _scan
+    from tidewater._read import _scan
     read = _scan._Download._read
 
     async def slowly(download, most):

@@ -13,16 +13,17 @@ import pyarrow as pa
 import pytest
 from fake_clock import FakeClockLoop
 
-from tidewater import ErrorCode, Stream, Ticket, TidewaterError, _schema
-from tidewater._batches import stream_of
-from tidewater._checkpoint import Checkpoints
-from tidewater._fitting import Fitter
-from tidewater._outbox import Lost, Outbox, Queued
-from tidewater._pipeline import Pipeline
-from tidewater._protocol import Health, Message, Watcher
-from tidewater._router import Router
+from tidewater import ErrorCode, Stream, Ticket, TidewaterError
+from tidewater._net._protocol import Health, Message, Watcher
+from tidewater._net._router import Router
+from tidewater._net._timing import now, together
+from tidewater._read._checkpoint import Checkpoints
 from tidewater._tables import Tables
-from tidewater._timing import now, together
+from tidewater._values import _schema
+from tidewater._values._batches import stream_of
+from tidewater._values._fitting import Fitter
+from tidewater._write._outbox import Lost, Outbox, Queued
+from tidewater._write._pipeline import Pipeline
 
 DIRECTORY = Path(__file__).parents[2] / "proof/protocol-scenarios"
 SEEDS = 20

@@ -18,7 +18,7 @@ import tidewater
 from tidewater import Client, TidewaterError
 
 WRITE_PATH = {
-    str(Path(tidewater.__file__).with_name(name))
+    str(Path(tidewater.__file__).parent / "_write" / name)
     for name in ("_stream.py", "_outbox.py", "_transaction.py", "_parts.py")
 }
 
@@ -75,7 +75,7 @@ def test_a_future_is_done_when_flush_returns_however_late_the_clients_thread_is(
         time.sleep(0.2)
         Future.set_result(future, offset)
 
-    monkeypatch.setattr("tidewater._outbox._Acknowledgement.set_result", set_late)
+    monkeypatch.setattr("tidewater._write._outbox._Acknowledgement.set_result", set_late)
     with tw.stream(table, "job") as stream:
         acknowledged = stream.append([{"id": 1}])
 

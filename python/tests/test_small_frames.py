@@ -63,8 +63,8 @@ def test_each_kind_of_column_fares_as_in_a_large_frame(tw: Client, frame: Any, m
         return taken, repr(tw.scan(table).to_arrow().to_pylist())
 
     short = outcome()
-    monkeypatch.setattr("tidewater._small_frames._MOST_ROWS", 0)
-    monkeypatch.setattr("tidewater._fitting._MOST_VALUES_LEFT_OUT", 0)
+    monkeypatch.setattr("tidewater._values._small_frames._MOST_ROWS", 0)
+    monkeypatch.setattr("tidewater._values._fitting._MOST_VALUES_LEFT_OUT", 0)
 
     assert short == outcome()
     assert 20 < sum(short[0]) < len(frames)

@@ -17,7 +17,9 @@ import pandas
 import pyarrow as pa
 import pytest
 
-from tidewater import Client, _objects, _parts
+from tidewater import Client
+from tidewater._values import _objects
+from tidewater._write import _parts
 
 NODES = 1
 PACKAGE = str(Path(_parts.__file__).parent)

@@ -15,7 +15,8 @@ import pyarrow as pa
 import pytest
 
 import tidewater
-from tidewater import ErrorCode, TidewaterError, TransactionState, _parts
+from tidewater import ErrorCode, TidewaterError, TransactionState
+from tidewater._write import _parts
 
 NODES = 1
 ONE_BAD_ROW: list[dict[str, Any]] = [{"id": 1}, {"id": "x"}]

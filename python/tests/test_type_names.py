@@ -5,9 +5,10 @@ from uuid import uuid4
 import pyarrow as pa
 import pytest
 
-from tidewater import Client, TidewaterError, _schema
-from tidewater._protocol import Message
+from tidewater import Client, TidewaterError
+from tidewater._net._protocol import Message
 from tidewater._tables import Tables
+from tidewater._values import _schema
 
 NODES = 1
 

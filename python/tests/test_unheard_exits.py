@@ -129,7 +129,7 @@ def test_asyncio_tells_only_a_job_that_looks(table: str, tmp_path: Path, look: s
 
 
 CHAIN = """
-from tidewater._exits import is_ending
+from tidewater._write._exits import is_ending
 def append_next(_):
     if stream.next_offset < LAST:
         stream.append([{"id": 1}]).add_done_callback(append_next)
@@ -161,7 +161,7 @@ def test_but_callbacks_that_never_stop_cannot_keep_the_process(cluster: Cluster,
 
 
 AUDITED = """
-from tidewater import _exits
+from tidewater._write import _exits
 def until_the_exit():
     while not _exits.is_ending():
         time.sleep(0.01)

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 from tidewater import ErrorCode, TidewaterError
-from tidewater._workers import Namesakes, RaisedInWorkers, judge_living_errors
+from tidewater._write._workers import Namesakes, RaisedInWorkers, judge_living_errors
 
 
 def test_an_error_that_is_still_on_its_way_out_of_a_worker_has_not_been_heard() -> None:

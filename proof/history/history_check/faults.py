@@ -41,10 +41,10 @@ QUICK = [
     "clock behind",
     "false successes",
 ]
-# A shard's heir starts to follow it only once ownership has been still for some seconds.
+# A shard's standby starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = [
     "stutter and kill",
-    "outrun the heirs",
+    "outrun the standbys",
     "old disk",
     "stutter",
     "freeze",
@@ -238,7 +238,7 @@ class Faults:
             case "stutter and kill":
                 self._stutter(node)
                 self._inflict("kill", node)
-            case "outrun the heirs":
+            case "outrun the standbys":
                 self._outrun_the_heirs(node)
             case "old disk":
                 self._bring_back_an_old_disk(node)
@@ -315,11 +315,11 @@ class Faults:
 
     def _outrun_the_heirs(self, node: str) -> None:
         """The others read a late node's logs and freeze. It writes on and trims what they read, and then it dies."""
-        with ExitStack() as heirs:
+        with ExitStack() as standbys:
             with self._frozen(node):
                 self._client.stopping.wait(random.uniform(0.4, 1))
                 for other in (each for each in self._nodes if each != node):
-                    heirs.enter_context(self._frozen(other))
+                    standbys.enter_context(self._frozen(other))
             self._client.stopping.wait(random.uniform(0.3, 3))
             self._inflict("kill", node)
 

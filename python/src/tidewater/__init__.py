@@ -4,16 +4,16 @@
 `connect` gives a client with every operation.
 """
 
-from ._checkpoint import Progress, Ticket
 from ._client import Client, checkpoint, connect, scan, stage, stream, transaction
 from ._delete import Deletion
 from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace
-from ._results import Receipt, Scan
+from ._read._checkpoint import Progress, Ticket
+from ._read._results import Receipt, Scan
 from ._stats import Activity, Ranking, TableStats, Top
-from ._stream import Stream
 from ._tables import Retention, StreamState, Table
-from ._transaction import Transaction, TransactionState
+from ._write._stream import Stream
+from ._write._transaction import Transaction, TransactionState
 
 __all__ = [
     "Activity",

@@ -12,24 +12,24 @@ from weakref import WeakSet
 
 import pyarrow as pa
 
-from . import _schema
-from ._checkpoint import Checkpoints, Progress, Ticket
 from ._delete import Deletion, check_filter, delete_rows
 from ._errors import ErrorCode, TidewaterError
-from ._fitting import ArrowStream, OnRejected, Rows, schema_of
-from ._http import parse_url
 from ._namespaces import Namespace, Namespaces, for_each
-from ._outbox import Outbox
-from ._parts import PartWriter, fitter_for
-from ._results import Receipt, Scan
-from ._router import Router
-from ._session import Session, Settings
+from ._net._http import parse_url
+from ._net._router import Router
+from ._net._session import Session, Settings
+from ._net._store import FileSource, parse_source
+from ._net._timing import together
+from ._read._checkpoint import Checkpoints, Progress, Ticket
+from ._read._results import Receipt, Scan
 from ._stats import TableStats, Top
-from ._store import FileSource, parse_source
-from ._stream import Stream
 from ._tables import Retention, StreamState, Table, Tables
-from ._timing import together
-from ._transaction import Transaction, Transactions, TransactionState
+from ._values import _schema
+from ._values._fitting import ArrowStream, OnRejected, Rows, schema_of
+from ._write._outbox import Outbox
+from ._write._parts import PartWriter, fitter_for
+from ._write._stream import Stream
+from ._write._transaction import Transaction, Transactions, TransactionState
 
 T = TypeVar("T")
 OnProgress = Callable[[Progress], None] | None

@@ -4,7 +4,7 @@ import uuid
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
-from ._router import Router
+from ._net._router import Router
 
 _POLL_MILLIS = 10_000
 

@@ -6,10 +6,10 @@ from datetime import timedelta
 from typing import Self, TypeVar
 
 from ._errors import ErrorCode, TidewaterError
-from ._protocol import Message
-from ._router import Router
+from ._net._protocol import Message
+from ._net._router import Router
+from ._net._timing import together
 from ._tables import Retention, Tables
-from ._timing import together
 
 T = TypeVar("T")
 

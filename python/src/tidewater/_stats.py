@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
-from ._protocol import Message
+from ._net._protocol import Message
 from ._unbroken import mapped
 
 

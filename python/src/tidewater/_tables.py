@@ -8,11 +8,11 @@ from typing import Self
 
 import pyarrow as pa
 
-from . import _schema
 from ._errors import ErrorCode, TidewaterError
-from ._protocol import RING_SIZE, Message, tablet_of
-from ._router import Router
-from ._timing import together
+from ._net._protocol import RING_SIZE, Message, tablet_of
+from ._net._router import Router
+from ._net._timing import together
+from ._values import _schema
 
 # Arcs of the ring that a listing walks side by side: one for each shard of a new cluster, though any number works.
 _ARCS = 12

@@ -31,11 +31,13 @@ final class CompiledClasses {
     private final Set<Use> uses = new LinkedHashSet<>();
     private final Set<Use> calls = new LinkedHashSet<>();
 
-    /** Every other module of the product is built before this one. */
+    /** Every other module of the product, and each tool, is built before this one. */
     static CompiledClasses ofProduct() {
         var classes = new CompiledClasses();
-        try (Stream<Path> folders = Files.list(Path.of(".."))) {
-            for (Path module : folders.filter(folder -> Files.exists(folder.resolve("pom.xml")))
+        try (Stream<Path> product = Files.list(Path.of(".."));
+                Stream<Path> tools = Files.list(Path.of("../../tools"))) {
+            for (Path module : Stream.concat(product, tools)
+                    .filter(folder -> Files.exists(folder.resolve("pom.xml")))
                     .toList()) {
                 classes.addModule(module);
             }

@@ -20,43 +20,50 @@ class LayersTest {
      * Only earlier rows can be named, so no two layers use each other.
      */
     private static final String LAYERS = """
-            api                 |
-            protocol            | api
-            parquet             | api
-            client              | protocol parquet
-            formats             | api
-            store               | api
-            s3                  | store
+            api                    |
+            protocol               | api
+            parquet                | api
+            client                 | protocol parquet
+            formats                | api
+            store                  | api
+            s3                     | store
 
-            core.format         | store
-            core.port           | api
-            core.runtime        | core.format core.port protocol
-            core.connection     | core.runtime
-            core.rows           | core.runtime
-            core.pack           | core.rows
-            core.log            | core.runtime
-            core.lease          | core.pack
-            core.pool           | core.lease
+            core.format            | store
+            core.port              | api
+            core.runtime           | core.format core.port protocol
+            core.memory            | core.runtime
+            core.arrival           | core.memory
+            core.connection        | core.memory
+            core.rows              | core.memory
+            core.pack              | core.rows
+            core.log               | core.memory
+            core.lease             | core.pack
+            core.workers           | core.lease
+            core.pool              | core.workers
 
-            core.shard.state    | core.log
-            core.shard.context  | core.shard.state core.lease
-            core.shard.pack     | core.shard.context
-            core.shard.deletion | core.shard.context
-            core.table          | core.shard.context
-            core.shard.merge    | core.table
-            core.shard.ingest   | core.shard.merge core.shard.pack
-            core.shard          | core.shard.ingest core.shard.deletion
+            core.shard.state       | core.log
+            core.shard.context     | core.shard.state core.lease
+            core.shard.pack        | core.shard.context
+            core.shard.deletion    | core.shard.context
+            core.scan              | core.shard.state core.pack
+            core.shard.publish     | core.shard.context
+            core.shard.maintenance | core.shard.publish
+            core.shard.definition  | core.shard.context
+            core.shard.merge       | core.shard.maintenance
+            core.shard.ingest      | core.shard.merge core.shard.pack
+            core.shard.calls       | core.shard.ingest core.shard.deletion core.shard.definition core.arrival
+            core.shard             | core.shard.calls
 
-            core.control        | core.log
-            core.node           | core.shard core.pool core.control core.connection
+            core.control           | core.log
+            core.node              | core.shard core.pool core.control core.connection
 
-            lake                | core.rows parquet
-            repair              | lake core.pack core.shard.state core.control
-            server              | core.node lake formats client s3
-            blob                | s3
-            cluster             | server blob
-            bench               | cluster
-            cli                 | bench repair
+            lake                   | core.rows parquet
+            repair                 | lake core.pack core.shard.state core.control
+            server                 | core.node core.scan lake formats client s3
+            blob                   | s3
+            cluster                | server blob
+            bench                  | cluster
+            cli                    | bench repair
             """;
 
     private static final CompiledClasses PRODUCT = CompiledClasses.ofProduct();
@@ -95,8 +102,8 @@ class LayersTest {
     void aNodeCallsNothingInsideAShard() {
         assertThat(PRODUCT.calls()
                         .filter(call -> call.user().startsWith("core.node."))
-                        .filter(call -> call.used()
-                                .matches("core\\.(shard\\.[a-z]+\\..*|table\\..*|log\\.(ShardLog|LogState|Trimmer))")))
+                        .filter(call ->
+                                call.used().matches("core\\.(shard\\.[a-z]+\\..*|log\\.(ShardLog|LogState|Trimmer))")))
                 .isEmpty();
     }
 
@@ -104,7 +111,7 @@ class LayersTest {
     @Test
     void aShardReachesOtherNodesOnlyThroughCalls() {
         assertThat(PRODUCT.uses()
-                        .filter(use -> use.user().matches("core\\.(shard|table|log)\\..*"))
+                        .filter(use -> use.user().matches("core\\.(shard|log)\\..*"))
                         .filter(use -> use.used().matches(".*\\.routing\\.(Transport|Router)")))
                 .isEmpty();
     }

@@ -11,9 +11,9 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.protocol.routing.RouterOptions;
+import io.tidewater.protocol.routing.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ class RouterTest {
     }
 
     @Test
-    void aDeadOwnerGetsFewRetriesHoweverManyCallsWaitAndItsHeirGetsThemInOrder() {
+    void aDeadOwnerGetsFewRetriesHoweverManyCallsWaitAndItsStandbyGetsThemInOrder() {
 
         int connections = 0;
         for (int i = 0; i < 300; i++) {
@@ -64,7 +64,7 @@ class RouterTest {
     }
 
     @Test
-    void anHeirThatHasYetToNoticeTheDeathDoesNotSendCallsBackToTheFrozenOwner() {
+    void aStandbyThatHasYetToNoticeTheDeathDoesNotSendCallsBackToTheFrozenOwner() {
         Transport withAFrozen =
                 (address, calls) -> address.equals("a") ? new CompletableFuture<>() : nodes.send(address, calls);
         var told = new Router(

@@ -16,7 +16,7 @@ import io.tidewater.api.wire.ScanStream;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

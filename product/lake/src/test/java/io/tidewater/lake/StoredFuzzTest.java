@@ -22,7 +22,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.pack.UnmergedRows;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import java.lang.management.ManagementFactory;
@@ -65,7 +65,7 @@ class StoredFuzzTest {
                     new LogRecord.Create(TABLE, new BaseTable("v0", null, null, false), 0),
                     new LogRecord.Open(TABLET, "s", "writer", 0),
                     new LogRecord.Append(TABLET, "s", 1, 0, 1, 0, "cursor", 2, ROWS, null)));
-    private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+    private final ShardState manifest = new ShardState(Snapshot.empty(SHARD));
 
     StoredFuzzTest() {
         manifest.apply(new LogObject(SHARD.name(), 1, 1, 0, List.of(new LogRecord.Claim("a", "run"))));

@@ -10,18 +10,18 @@ import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.control.buckets.ClusterBuckets;
 import io.tidewater.core.control.buckets.Endpoints;
+import io.tidewater.core.memory.Budget;
+import io.tidewater.core.memory.MemoryUse;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
-import io.tidewater.core.port.Landmarks;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.MemoryUse;
-import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.server.cache.DiskLandmarks;
 import io.tidewater.server.cache.DiskPackCache;
+import io.tidewater.server.cache.DiskWrittenPositions;
 import io.tidewater.server.calls.CallsApi;
 import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
@@ -184,15 +184,15 @@ public final class NodeServer implements AutoCloseable {
         own(exposure.keepCurrent(address, listener, connections));
         Supplier<HttpOptions> towardsPeers = () -> exposure.towardsPeers(address);
         directory = directoryOf(settings, address);
-        Landmarks landmarks = storage.bucket()
+        WrittenPositions writtenPositions = storage.bucket()
                 .buckets()
                 .clusterId()
-                .<Landmarks>map(
-                        id -> own(new DiskLandmarks(directory.resolve("landmarks"), id, storage.nameOfEndpoints())))
-                .orElse(Landmarks.NONE);
+                .<WrittenPositions>map(id ->
+                        own(new DiskWrittenPositions(directory.resolve("landmarks"), id, storage.nameOfEndpoints())))
+                .orElse(WrittenPositions.NONE);
         var cache = own(openCache(settings, directory));
         // No thread of the node's may wait for the disk.
-        var _ = landmarks.recalled();
+        var _ = writtenPositions.recalled();
         var peers = new PeerLinks(own(new HttpTransport(towardsPeers)), own(new HttpTransport(towardsPeers)));
         var store = new RetryingStore(storage.bucket(), storeThread);
         var lake = new IcebergLake(
@@ -215,7 +215,7 @@ public final class NodeServer implements AutoCloseable {
                         lake,
                         cache,
                         RowFormats::decode)
-                .with(landmarks);
+                .with(writtenPositions);
         node = new Node(address, protocol, memory, env);
         node.start().join();
 

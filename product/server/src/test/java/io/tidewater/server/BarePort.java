@@ -2,7 +2,7 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;

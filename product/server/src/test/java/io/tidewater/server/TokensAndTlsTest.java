@@ -13,7 +13,7 @@ import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;

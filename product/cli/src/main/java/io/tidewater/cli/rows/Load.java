@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Files whose rows make one sequence, checked to its end. A bad row found midway would leave a part of them stored, and
- * the mended file, being another file, could not resume.
+ * the repaired file, being another file, could not resume.
  */
 final class Load {
     private final List<Input> inputs;

@@ -7,7 +7,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Transport;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.security.cert.CertificateException;

@@ -5,10 +5,10 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
-import io.tidewater.client.routing.Transport.Health;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.routing.Transport;
+import io.tidewater.protocol.routing.Transport.Health;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +79,7 @@ final class Link implements Dialer.Receiver {
         transmit(register(call, reply));
     }
 
-    /** See {@link io.tidewater.client.routing.Lanes#ask}. */
+    /** See {@link io.tidewater.protocol.routing.Lanes#ask}. */
     Consumer<Call.Append> askForRoom(Call.Append stream, int bytes, Runnable granted, CompletableFuture<Reply> reply) {
         Outgoing outgoing = register(stream, reply);
         outgoing.onRoom = granted;

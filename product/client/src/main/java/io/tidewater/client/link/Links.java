@@ -6,8 +6,8 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Admission;
-import io.tidewater.client.routing.Lanes;
+import io.tidewater.protocol.routing.Admission;
+import io.tidewater.protocol.routing.Lanes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +29,7 @@ public final class Links implements Lanes, AutoCloseable {
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
     private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
     private final Lineage lineage = new Lineage(this);
-    private final Rebuffs rebuffs = new Rebuffs();
+    private final HandshakeRefusals refusals = new HandshakeRefusals();
     private volatile Admission admission = lineage;
     private long tickDueNanos;
     private boolean ticking;
@@ -137,7 +137,7 @@ public final class Links implements Lanes, AutoCloseable {
 
     /** What the calls of a connection that was never admitted are told. */
     TidewaterException judge(String address, TidewaterException cause) {
-        return rebuffs.judge(address, cause, lineage.members(), loop.nanoTime());
+        return refusals.judge(address, cause, lineage.members(), loop.nanoTime());
     }
 
     Admission admission() {

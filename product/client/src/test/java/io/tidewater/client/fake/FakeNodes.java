@@ -4,7 +4,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

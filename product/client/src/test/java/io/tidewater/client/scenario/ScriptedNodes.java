@@ -9,7 +9,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

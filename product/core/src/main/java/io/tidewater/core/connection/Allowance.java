@@ -1,7 +1,7 @@
 package io.tidewater.core.connection;
 
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,7 +2,7 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

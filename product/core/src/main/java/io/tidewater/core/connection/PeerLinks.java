@@ -5,8 +5,8 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Admission;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Admission;
+import io.tidewater.protocol.routing.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

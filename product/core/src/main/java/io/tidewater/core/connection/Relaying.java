@@ -2,9 +2,9 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.client.routing.Admission;
-import io.tidewater.client.routing.Lanes;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Admission;
+import io.tidewater.protocol.routing.Lanes;
+import io.tidewater.protocol.routing.Transport;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;

@@ -9,8 +9,8 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.core.runtime.Binding;
-import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameReader;
@@ -50,14 +50,14 @@ public final class Session {
     private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
     private final StreamNumbers streams;
     private final Allowance allowance;
-    private final Map<StreamId, Asks<Unanswered>> asking = new HashMap<>();
+    private final Map<StreamId, CreditRequests<Unanswered>> asking = new HashMap<>();
     private @Nullable AppendCount appendCount;
     private @Nullable Object sender;
 
     /** For each stream with an append set aside: ends when its newest has been handed to the node. */
     private final Map<StreamId, CompletableFuture<?>> lastStarts = new HashMap<>();
 
-    private @Nullable Company company;
+    private @Nullable AckBatch ackBatch;
 
     /** The routes as its client last heard them, or nothing if that is another node. */
     Reply.@Nullable Routes told;
@@ -70,7 +70,7 @@ public final class Session {
     private boolean watched;
     private Scheduler.@Nullable Timer hold;
     /** Whose acknowledgements wait without a timer, until they are late. */
-    private @Nullable Company heldLong;
+    private @Nullable AckBatch heldLong;
 
     private boolean flushDue;
     private boolean closed;
@@ -108,7 +108,7 @@ public final class Session {
         boolean arriving;
 
         @Nullable
-        Company company;
+        AckBatch ackBatch;
 
         @Nullable
         CompletableFuture<?> reply;
@@ -171,11 +171,11 @@ public final class Session {
      * acknowledgements wait for the last of them, but not for long: one slow log must not delay the others
      * (journal/decisions/speed/fewer-socket-writes.md).
      */
-    private static final class Company {
+    private static final class AckBatch {
         final long lateNanos;
         int unanswered;
 
-        Company(long cameNanos) {
+        AckBatch(long cameNanos) {
             this.lateNanos = cameNanos + LATE_NANOS;
         }
     }
@@ -212,7 +212,7 @@ public final class Session {
     /** Those bytes have been taken. With {@code unfinished} they ended within a frame. */
     public void endRead(boolean unfinished) {
         midFrame = unfinished;
-        company = null;
+        ackBatch = null;
         if (!watched && !isIdle()) {
             watched = true;
             sentNanos = heardNanos;
@@ -325,7 +325,8 @@ public final class Session {
         entry.stage = Stage.HELD_BACK;
         entry.bytes = ask.bytes();
         entry.asksFor = stream;
-        Asks<Unanswered> asks = asking.computeIfAbsent(new StreamId(stream.shared()), _ -> new Asks<>(this::askInTurn));
+        CreditRequests<Unanswered> asks =
+                asking.computeIfAbsent(new StreamId(stream.shared()), _ -> new CreditRequests<>(this::askInTurn));
         if (asks.isEmpty()) {
             allowance.fellShortOf(ask.bytes());
         }
@@ -385,7 +386,7 @@ public final class Session {
         }
         var stream = new StreamId(entry.asksFor.shared());
         entry.asksFor = null;
-        Asks<Unanswered> asks = Objects.requireNonNull(asking.get(stream));
+        CreditRequests<Unanswered> asks = Objects.requireNonNull(asking.get(stream));
         asks.remove(entry);
         if (asks.isEmpty()) {
             asking.remove(stream);
@@ -413,11 +414,11 @@ public final class Session {
         boolean aside = bytes > FrameReader.SMALL_BYTES || isBehindAnother(call);
         // Another node's appends are those of many jobs, and it holds their acknowledgements itself.
         if (!aside && told != null) {
-            if (company == null) {
-                company = new Company(heardNanos);
+            if (ackBatch == null) {
+                ackBatch = new AckBatch(heardNanos);
             }
-            entry.company = company;
-            company.unanswered++;
+            entry.ackBatch = ackBatch;
+            ackBatch.unanswered++;
         }
         start(entry, stream.binding, call, aside);
     }
@@ -511,7 +512,7 @@ public final class Session {
         if (entry.timer != null && reply instanceof Reply.Appended) {
             entry.timer.accept(sessions.loop.nanoTime() - entry.beganNanos);
         }
-        Company others = entry.company;
+        AckBatch others = entry.ackBatch;
         if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
             pipe.write(new Frame.Answer(entry.id, reply));
             flushAfterHold(others);
@@ -527,8 +528,8 @@ public final class Session {
             entry.release();
             entry.endCredit();
             stopAsking(entry);
-            if (entry.company != null) {
-                entry.company.unanswered--;
+            if (entry.ackBatch != null) {
+                entry.ackBatch.unanswered--;
             }
             if (entry.reply != null && !entry.reply.isDone()) {
                 entry.reply.cancel(false);
@@ -555,7 +556,7 @@ public final class Session {
         }
     }
 
-    private void flushAfterHold(Company others) {
+    private void flushAfterHold(AckBatch others) {
         if (hold != null || flushDue) {
             return;
         }

@@ -3,7 +3,7 @@ package io.tidewater.core.connection;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
 import java.time.Duration;

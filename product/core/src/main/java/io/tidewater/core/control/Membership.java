@@ -9,12 +9,12 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.protocol.routing.Transport;
 import io.tidewater.store.RefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -245,7 +245,7 @@ public final class Membership {
 
     /**
      * A node that is slow, or does not watch a peer, takes seconds longer to find it dead than those that are already sending
-     * jobs to its heirs. So it takes the word of two others, if it has no sign of life from that peer either.
+     * jobs to its standbys. So it takes the word of two others, if it has no sign of life from that peer either.
      */
     private void followAccusations() {
         List<NodeStatus> live = livePeers();
@@ -296,7 +296,7 @@ public final class Membership {
         }
     }
 
-    /** The neighbours among all nodes, who are the heirs, and the nearest live ones in case those have all died. */
+    /** The neighbours among all nodes, who are the standbys, and the nearest live ones in case those have all died. */
     private void chooseWatched() {
         ringChanged = false;
         List<String> live = peers.values().stream()
@@ -646,7 +646,7 @@ public final class Membership {
     private static boolean sameClaims(NodeStatus a, NodeStatus b) {
         return a.run().equals(b.run())
                 && a.steady() == b.steady()
-                && Survey.isAble(a) == Survey.isAble(b)
+                && ClusterView.isAble(a) == ClusterView.isAble(b)
                 && mapOf(a) >= mapOf(b)
                 && a.shards().size() == b.shards().size()
                 && IntStream.range(0, a.shards().size())
@@ -689,7 +689,7 @@ public final class Membership {
                     && replies.getFirst() instanceof Reply.Pong pong
                     && pong.status().address().equals(peer.address)) {
                 if (isSuspect(peer)) {
-                    // When a cut mends, the peer's pings may take a little longer to get through.
+                    // When a cut heals, the peer's pings may take a little longer to get through.
                     peer.calledNanos = loop.nanoTime();
                 }
                 peer.everReached = true;

@@ -33,7 +33,7 @@ final class Outliers {
 
     private record Wait(long low, long high) {}
 
-    private final Survey survey;
+    private final ClusterView view;
     private final ClusterMap map;
     private final Timing timing;
     private final List<NodeStatus> able;
@@ -44,11 +44,11 @@ final class Outliers {
     private final double usualUse;
     private final double usualShare;
 
-    Outliers(Survey survey, Timing timing) {
-        this.survey = survey;
-        this.map = survey.map();
+    Outliers(ClusterView view, Timing timing) {
+        this.view = view;
+        this.map = view.map();
         this.timing = timing;
-        this.able = survey.live().stream().filter(Survey::isAble).toList();
+        this.able = view.live().stream().filter(ClusterView::isAble).toList();
         this.reports =
                 able.stream().flatMap(node -> Stream.ofNullable(node.report())).toList();
         Map<String, List<NodeReport.PeerWait>> seen = reports.stream()
@@ -65,7 +65,7 @@ final class Outliers {
         }
         // A node that has been emptied is quick for lack of work, and would make the others look slow.
         List<NodeStatus> working =
-                able.stream().filter(node -> !map.setsAside(node)).toList();
+                able.stream().filter(node -> !map.drains(node)).toList();
         usualAnswer = new Wait(
                 middle(working.stream().map(node -> answersOf(node).low()), 0L),
                 middle(working.stream().map(node -> answersOf(node).high()), 0L));
@@ -90,7 +90,7 @@ final class Outliers {
     /**
      * The nodes that should have no shards. They are about a third at most, so the rest carry one and a half shares.
      *
-     * @param spared may look like outliers, but their work would sink others: see {@link Arrears}
+     * @param spared may look like outliers, but their work would sink others: see {@link ThroughputCheck}
      */
     List<ClusterMap.Member> aside(Set<String> spared) {
         boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
@@ -98,18 +98,18 @@ final class Outliers {
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
         List<NodeStatus> found = able.stream()
                 .filter(node -> !mostAreSlow && !spared.contains(node.address()))
-                .filter(node -> !map.setsAside(node) && isOutlier(node))
+                .filter(node -> !map.drains(node) && isOutlier(node))
                 .toList();
         Stream<ClusterMap.Member> judged = Stream.concat(
-                        able.stream().filter(node -> map.setsAside(node) && !hasMended(node, needed)),
+                        able.stream().filter(node -> map.drains(node) && !hasRecovered(node, needed)),
                         affordable(found))
                 .limit(mostToSpare())
                 .map(ClusterMap.Member::of);
-        // A slow node that falls silent or loses the store for a moment has not mended.
+        // A slow node that falls silent or loses the store for a moment has not recovered.
         Stream<ClusterMap.Member> absent = map.aside().stream()
-                .filter(member -> survey.silent().contains(member.address())
-                        || survey.live().stream()
-                                .anyMatch(node -> !Survey.isAble(node)
+                .filter(member -> view.silent().contains(member.address())
+                        || view.live().stream()
+                                .anyMatch(node -> !ClusterView.isAble(node)
                                         && ClusterMap.Member.of(node).equals(member)));
         return Stream.concat(judged, absent).toList();
     }
@@ -125,12 +125,12 @@ final class Outliers {
      */
     private Stream<NodeStatus> affordable(List<NodeStatus> outliers) {
         long withoutRoom = able.stream()
-                .filter(node -> !map.setsAside(node) && !outliers.contains(node) && !hasRoom(node))
+                .filter(node -> !map.drains(node) && !outliers.contains(node) && !hasRoom(node))
                 .count();
         if (!areTooMany(withoutRoom)) {
             return outliers.stream();
         }
-        int onSuspicion = able.stream().anyMatch(map::setsAside) ? 0 : 1;
+        int onSuspicion = able.stream().anyMatch(map::drains) ? 0 : 1;
         return Stream.concat(
                         outliers.stream().limit(onSuspicion), outliers.stream().filter(this::hardlyServes))
                 .distinct();
@@ -205,9 +205,9 @@ final class Outliers {
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
-    private boolean hasMended(NodeStatus node, boolean needed) {
+    private boolean hasRecovered(NodeStatus node, boolean needed) {
         long usualUpload =
-                middle(able.stream().filter(other -> !map.setsAside(other)).flatMap(Outliers::uploadOf), 0L);
+                middle(able.stream().filter(other -> !map.drains(other)).flatMap(Outliers::uploadOf), 0L);
         NodeReport report = node.report();
         return report != null
                 && report.map() >= map.number()

@@ -142,7 +142,7 @@ public final class Placement {
                     seat -> Math.round(seat.level() * 1e6))
             .thenComparingInt(seat -> seat.shards.size());
 
-    private final Survey survey;
+    private final ClusterView view;
     private final List<String> shards;
     private final int roots;
     private final boolean atRest;
@@ -161,10 +161,10 @@ public final class Placement {
      * @param atRest lately no shard has changed hands, and the load has not risen
      * @param spared the nodes that keep their shards, however late they answer
      */
-    public Placement(Survey last, ShardMap known, Settings settings, boolean atRest, Set<String> spared) {
+    public Placement(ClusterView last, ShardMap known, Settings settings, boolean atRest, Set<String> spared) {
         var outliers = new Outliers(last, new Timing(settings.failureTimeout()));
         ClusterMap map = last.map();
-        this.survey = new Survey(
+        this.view = new ClusterView(
                 new ClusterMap(map.number(), map.placer(), map.shards(), outliers.aside(spared)),
                 last.live(),
                 last.silent());
@@ -174,17 +174,17 @@ public final class Placement {
         this.noise = atRest ? NOISE_AT_REST : NOISE_IN_MOTION;
         this.mostAreFull = outliers.areMost(outliers::isFull);
         this.movesLeft = Math.max(MOVES_AT_ONCE, (int) (SHARE_MOVING_AT_ONCE * shards.size()));
-        List<Survey.Holder> holders =
-                shards.stream().map(survey::holderOf).filter(Objects::nonNull).toList();
+        List<ClusterView.Holder> holders =
+                shards.stream().map(view::holderOf).filter(Objects::nonNull).toList();
         this.allLoad = holders.stream()
                 .mapToDouble(holder -> (double) holder.shard().load())
                 .sum();
         this.allCapacity =
-                survey.takers().stream().mapToDouble(Placement::capacityOf).sum();
-        survey.takers()
+                view.takers().stream().mapToDouble(Placement::capacityOf).sum();
+        view.takers()
                 .forEach(node -> seats.put(node.address(), new Seat(node, node.steady() && !outliers.isFull(node))));
 
-        List<Survey.Holder> homeless =
+        List<ClusterView.Holder> homeless =
                 holders.stream().filter(holder -> !seat(holder)).toList();
         if (!seats.isEmpty()) {
             evacuate(homeless, outliers);
@@ -208,7 +208,7 @@ public final class Placement {
                 && seats.values().stream()
                                 .filter(seat -> seat.open && !seat.busy)
                                 .count()
-                        == survey.live().size();
+                        == view.live().size();
     }
 
     /** A shard that nobody holds keeps its place, which tells its standby to take it. */
@@ -216,9 +216,9 @@ public final class Placement {
         var places = new ArrayList<ClusterMap.Assignment>();
         var standbys = new HashMap<String, Map<String, String>>();
         for (String shard : shards) {
-            Survey.Holder holder = survey.holderOf(shard);
+            ClusterView.Holder holder = view.holderOf(shard);
             if (holder == null) {
-                Optional.ofNullable(survey.placeOf(shard)).ifPresent(places::add);
+                Optional.ofNullable(view.placeOf(shard)).ifPresent(places::add);
             } else {
                 places.add(new ClusterMap.Assignment(
                         shard,
@@ -230,16 +230,16 @@ public final class Placement {
             }
         }
         return new ClusterMap(
-                survey.map().number() + 1,
+                view.map().number() + 1,
                 ClusterMap.Member.of(placer),
                 places,
-                survey.map().aside());
+                view.map().aside());
     }
 
     /** Counts the shard where it is, or where it is going. Gives false if its node may not keep it. */
-    private boolean seat(Survey.Holder holder) {
+    private boolean seat(ClusterView.Holder holder) {
         Seat from = seats.get(holder.node().address());
-        Optional<Seat> to = survey.destinationOf(holder)
+        Optional<Seat> to = view.destinationOf(holder)
                 .map(node -> seats.get(node.address()))
                 .filter(seat -> seat.open || from == null);
         if (to.isPresent()) {
@@ -264,18 +264,18 @@ public final class Placement {
      * A slow node's shards go all at once to their standbys, which have read their logs, unless others have much more room. A node
      * that stops has time to pack, so its shards go where there is most room, and it cannot wait for other moves.
      */
-    private void evacuate(List<Survey.Holder> homeless, Outliers outliers) {
+    private void evacuate(List<ClusterView.Holder> homeless, Outliers outliers) {
         List<Seat> open = seats.values().stream()
                 .filter(seat -> seat.open && !outliers.mayBeNext(seat.node))
                 .toList();
         Collection<Seat> takers =
-                Survey.suffice(open.stream().map(seat -> seat.node).toList(), seats.size(), allLoad)
+                ClusterView.suffice(open.stream().map(seat -> seat.node).toList(), seats.size(), allLoad)
                         ? open
                         : seats.values();
         var emptied = new HashSet<String>();
-        for (Survey.Holder holder : homeless.stream()
+        for (ClusterView.Holder holder : homeless.stream()
                 .filter(holder -> holder.shard().serving() && holder.node().storeReachable())
-                .sorted(Comparator.<Survey.Holder, String>comparing(
+                .sorted(Comparator.<ClusterView.Holder, String>comparing(
                                 holder -> holder.node().address())
                         .thenComparingLong(holder -> -holder.shard().load()))
                 .toList()) {
@@ -287,7 +287,7 @@ public final class Placement {
                 move(
                         holder.shard(),
                         null,
-                        survey.standbyOf(holder)
+                        view.standbyOf(holder)
                                 .map(seats::get)
                                 .filter(standby -> takers.contains(standby)
                                         && standby.level() - lowest.level() <= (stops ? 0 : BAND))
@@ -404,7 +404,7 @@ public final class Placement {
 
     /** Spreads a node's shards evenly over its neighbours. A standby is kept if it can be, since a new one must read the log. */
     private Map<String, String> standbysFor(NodeStatus node) {
-        List<String> near = survey.neighboursOf(node.address());
+        List<String> near = view.neighboursOf(node.address());
         var standbys = new HashMap<String, String>();
         if (near.isEmpty()) {
             return standbys;
@@ -413,7 +413,7 @@ public final class Placement {
         int most = seats.containsKey(node.address()) ? Math.ceilDiv(count, near.size()) : count;
         ToIntFunction<String> duties = standby -> Collections.frequency(standbys.values(), standby);
         for (ShardStatus shard : node.shards()) {
-            Optional.ofNullable(survey.placeOf(shard.id()))
+            Optional.ofNullable(view.placeOf(shard.id()))
                     .map(ClusterMap.Assignment::standby)
                     .filter(standby -> near.contains(standby) && duties.applyAsInt(standby) < most)
                     .ifPresent(standby -> standbys.put(shard.id(), standby));

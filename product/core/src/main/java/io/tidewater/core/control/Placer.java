@@ -31,7 +31,7 @@ public final class Placer {
     private final MapStore maps;
     private final Stalls stalls;
     private final Runnable onNewMap;
-    private final Arrears arrears;
+    private final ThroughputCheck throughputCheck;
     private long attendedNanos;
     private Stalls.@Nullable Work work;
 
@@ -42,7 +42,7 @@ public final class Placer {
         this.stalls = stalls;
         this.onNewMap = onNewMap;
         this.attendedNanos = loop.nanoTime();
-        this.arrears = new Arrears(timing, loop.nanoTime());
+        this.throughputCheck = new ThroughputCheck(timing, loop.nanoTime());
     }
 
     public ClusterMap map() {
@@ -51,13 +51,13 @@ public final class Placer {
 
     /** The nodes that keep their shards, however late they answer. */
     public Set<String> spared() {
-        return arrears.spared();
+        return throughputCheck.spared();
     }
 
     /** Takes one look. The placement is worked out only if this node is to write it. */
-    public void review(NodeStatus self, Survey survey, Supplier<Placement> placement) {
-        arrears.review(survey, loop.nanoTime());
-        long heard = survey.live().stream()
+    public void review(NodeStatus self, ClusterView view, Supplier<Placement> placement) {
+        throughputCheck.review(view, loop.nanoTime());
+        long heard = view.live().stream()
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .mapToLong(NodeReport::map)
                 .max()
@@ -67,20 +67,20 @@ public final class Placer {
         }
         if (maps.isBehind(heard)) {
             await(maps.catchUp(heard));
-        } else if (isMyTurn(self, survey)) {
-            ClusterMap last = survey.map();
+        } else if (isMyTurn(self, view)) {
+            ClusterMap last = view.map();
             ClusterMap next = placement.get().toMap(self);
             if (!next.saysTheSameAs(last)) {
-                await(maps.write(next).thenRun(() -> tellOfChange(survey, next)));
+                await(maps.write(next).thenRun(() -> tellOfChange(view, next)));
             }
         }
     }
 
     /** A placer that has failed or is slow is followed by its first neighbour. If that does not act, the others do in turn. */
-    private boolean isMyTurn(NodeStatus self, Survey survey) {
-        List<NodeStatus> takers = survey.takers();
-        Optional<NodeStatus> placer = survey.placer().filter(takers::contains);
-        boolean deputy = deputyIn(survey).filter(self.address()::equals).isPresent();
+    private boolean isMyTurn(NodeStatus self, ClusterView view) {
+        List<NodeStatus> takers = view.takers();
+        Optional<NodeStatus> placer = view.placer().filter(takers::contains);
+        boolean deputy = deputyIn(view).filter(self.address()::equals).isPresent();
         if (placer.isEmpty()) {
             int rank = takers.indexOf(self);
             return deputy
@@ -91,19 +91,19 @@ public final class Placer {
         attendedNanos = loop.nanoTime();
         return placer.get().equals(self)
                 || (deputy
-                        && new Outliers(survey, timing)
+                        && new Outliers(view, timing)
                                 .aside(spared())
-                                .contains(survey.map().placer()));
+                                .contains(view.map().placer()));
     }
 
-    private static Optional<String> deputyIn(Survey survey) {
-        ClusterMap.Member last = survey.map().placer();
-        return survey.neighboursOf(last == null ? "" : last.address()).stream().findFirst();
+    private static Optional<String> deputyIn(ClusterView view) {
+        ClusterMap.Member last = view.map().placer();
+        return view.neighboursOf(last == null ? "" : last.address()).stream().findFirst();
     }
 
     /** The nodes that judge the reports: the placer, and the one that would replace it. */
-    public static Stream<String> judgesIn(Survey survey) {
-        return Stream.concat(survey.placer().map(NodeStatus::address).stream(), deputyIn(survey).stream());
+    public static Stream<String> judgesIn(ClusterView view) {
+        return Stream.concat(view.placer().map(NodeStatus::address).stream(), deputyIn(view).stream());
     }
 
     private void await(CompletableFuture<Void> request) {
@@ -118,18 +118,18 @@ public final class Placer {
         });
     }
 
-    private void tellOfChange(Survey survey, ClusterMap written) {
-        ClusterMap last = survey.map();
+    private void tellOfChange(ClusterView view, ClusterMap written) {
+        ClusterMap last = view.map();
         if (written.equals(map())) {
             if (!Objects.equals(last.placer(), written.placer())) {
                 LOG.info("this node is now the placer");
             }
-            survey.live().stream()
-                    .filter(node -> written.setsAside(node) && !last.setsAside(node))
+            view.live().stream()
+                    .filter(node -> written.drains(node) && !last.drains(node))
                     .forEach(node -> LOG.warn(
                             "node {} cannot keep up while others can, so its shards move: {}",
                             node.address(),
-                            new Outliers(survey, timing).describe(node)));
+                            new Outliers(view, timing).describe(node)));
         }
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Nodes in a circle, in the order of their addresses' hashes, so that machines of one rack are not neighbours. */
 final class Ring {
-    /** A node is watched by this many on each side, and its heirs are those after it. */
+    /** A node is watched by this many on each side, and its standbys are those after it. */
     static final int REACH = 6;
 
     private static final Comparator<String> ORDER = Comparator.<String>comparingInt(

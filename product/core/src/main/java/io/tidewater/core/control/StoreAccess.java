@@ -126,14 +126,14 @@ public final class StoreAccess {
     /** The peer goes first. It may only be the first to see an outage end, so this node must fail after it. */
     private void compare(Doubt doubt) {
         List<String> able = membership.livePeers().stream()
-                .filter(Survey::isAble)
+                .filter(ClusterView::isAble)
                 .map(NodeStatus::address)
                 .toList();
         List<String> peers = able.stream().filter(membership::reaches).toList();
         if (doubt.equals(refused) && doubt.evidence == 0 && doubt.turn > 0) {
             refused = null;
         } else if (peers.isEmpty() && doubt.proven && !able.isEmpty()) {
-            // A cut from the peers that passed the trial mends nothing here.
+            // A cut from the peers that passed the trial heals nothing here.
             doubt.trying = true;
             tryHere(doubt);
         } else if (peers.isEmpty()) {

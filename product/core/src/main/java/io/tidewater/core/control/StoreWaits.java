@@ -152,7 +152,7 @@ public final class StoreWaits {
         return new NodeReport.BucketWait(bucket, logs.size(), recent.lowMillis(), recent.highMillis());
     }
 
-    /** Called at each tick. A node that is set aside has no rows to show its link by, and the placer's is the comparison. */
+    /** Called at each tick. A node that is drained has no rows to show its link by, and the placer's is the comparison. */
     public void measureUploads(boolean wanted) {
         if (!wanted) {
             upload = null;

@@ -36,7 +36,7 @@ public record ClusterMap(long number, @Nullable Member placer, List<Assignment> 
         return new ClusterMap(number, null, List.of(), List.of());
     }
 
-    public boolean setsAside(NodeStatus node) {
+    public boolean drains(NodeStatus node) {
         return aside.contains(Member.of(node));
     }
 

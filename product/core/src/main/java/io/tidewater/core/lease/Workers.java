@@ -1,7 +1,7 @@
 package io.tidewater.core.lease;
 
+import io.tidewater.core.memory.DecodingMemory;
 import io.tidewater.core.port.Lake.Effort;
-import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import java.time.Duration;

@@ -71,14 +71,14 @@ public final class HighWaterMarks {
 
     /** The same for a shard whose ancestors have split. */
     public synchronized long owedBy(ShardId shard) {
-        return Math.max(reached(shard), bequeathedBy(shard));
+        return Math.max(reached(shard), inheritedFrom(shard));
     }
 
     /**
      * The furthest mark that was put ahead of the shard or an ancestor, which a split passes on. No other is: one beyond a split
      * shows only how far some descendant had come.
      */
-    synchronized long bequeathedBy(ShardId shard) {
+    synchronized long inheritedFrom(ShardId shard) {
         return ahead.entrySet().stream()
                 .filter(entry -> shard.name().startsWith(entry.getKey()))
                 .mapToLong(Map.Entry::getValue)

@@ -318,7 +318,7 @@ public final class Replay<S extends LogState> {
                     }
                     boolean isParent = shard.parent(roots).orElseThrow().equals(ancestor);
                     Snapshot last = result.state().snapshot();
-                    return isParent && last.canBequeath() ? inherit(shard, last) : loaded;
+                    return isParent && last.canPassOn() ? inherit(shard, last) : loaded;
                 })
                 .thenCompose(checked -> checked);
     }
@@ -362,13 +362,13 @@ public final class Replay<S extends LogState> {
                 .thenComposeAsync(
                         result -> {
                             Snapshot last = result.state().snapshot();
-                            if (last.split() && !last.canBequeath()) {
+                            if (last.split() && !last.canPassOn()) {
                                 throw new Torn(
                                         folder,
                                         last.key(),
                                         "shows that the parent of shard " + shard + " is cleared away");
                             }
-                            if (!last.canBequeath()) {
+                            if (!last.canPassOn()) {
                                 return CompletableFuture.completedFuture(null);
                             }
                             Snapshot first = last.childState(shard);

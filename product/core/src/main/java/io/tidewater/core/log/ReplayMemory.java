@@ -5,7 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.ShardId;
-import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.memory.MemoryPool;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -47,15 +47,15 @@ final class RollbackDetector {
      * @param counted every position through this one landed before it
      * @param check is given the last position that is stored
      */
-    private record Witness(long position, long counted, LongFunction<CompletableFuture<Void>> check) {}
+    private record ReadBack(long position, long counted, LongFunction<CompletableFuture<Void>> check) {}
 
     private final Environment env;
     private final String shard;
     private final String endOfIncarnation;
-    private final Deque<Witness> recent = new ArrayDeque<>();
+    private final Deque<ReadBack> recent = new ArrayDeque<>();
 
     /** A restore that takes a while deletes what it listed at its start, which by its end is well behind the log's. */
-    private Witness anchor;
+    private ReadBack anchor;
 
     private long anchoredNanos;
     private final long beganNanos;
@@ -82,7 +82,7 @@ final class RollbackDetector {
                 .equals(state.folder());
         this.linkCheck = checkOfLink(state);
         LogFolder folder = state.folder();
-        this.anchor = new Witness(
+        this.anchor = new ReadBack(
                 state.position(), state.position() - 1, hasMoved ? end -> checkMove(folder, end) : linkCheck);
         this.beganNanos = env.loop().nanoTime();
         this.anchoredNanos = beganNanos;
@@ -104,7 +104,7 @@ final class RollbackDetector {
         }
         int offset = bytes.length - Envelope.OVERHEAD_BYTES;
         byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
-        recent.add(new Witness(
+        recent.add(new ReadBack(
                 object.position(),
                 object.countedWhenSent(),
                 readBack(object.place(), offset, end.length, found -> Arrays.equals(found, end))));
@@ -118,10 +118,10 @@ final class RollbackDetector {
     CompletableFuture<Void> check(long counted) {
         long landedEarlier = recent.stream()
                 .filter(witness -> witness.position() == counted)
-                .mapToLong(Witness::counted)
+                .mapToLong(ReadBack::counted)
                 .findAny()
                 .orElse(0);
-        Witness newest = recent.getLast();
+        ReadBack newest = recent.getLast();
         boolean due = env.loop().nanoTime() - anchoredNanos >= INTERVAL.toNanos();
         Stream<CompletableFuture<Void>> readings = Stream.concat(
                         recent.reversed().stream(), Stream.of(due ? anchor : newest))
@@ -142,7 +142,7 @@ final class RollbackDetector {
     }
 
     /**
-     * Rule R15. {@code accept-loss} cannot bar a segment whose end it does not know, and late copies of the lost objects may land
+     * Rule R15. {@code accept-loss} cannot fence a segment whose end it does not know, and late copies of the lost objects may land
      * afterwards, so reading those back proves nothing. No clock shows that a node has slept either, so every check asks.
      */
     private CompletableFuture<Void> requireLiveIncarnation() {

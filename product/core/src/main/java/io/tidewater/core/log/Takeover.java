@@ -175,7 +175,7 @@ public final class Takeover<S extends LogState> {
     /** If instead the ancestor has split short of a mark that was put ahead of it, the shard takes that mark over. */
     private CompletableFuture<Replay.Result<S>> checkDescent(
             long position, ShardId ancestor, CompletableFuture<Replay.Result<S>> loaded) {
-        long mark = highWater.bequeathedBy(ancestor);
+        long mark = highWater.inheritedFrom(ancestor);
         return replay.checkDescent(shard, position, ancestor, loaded, end -> {
             if (end < mark) {
                 highWater.saw(shard.name(), mark);

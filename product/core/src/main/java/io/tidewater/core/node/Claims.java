@@ -8,7 +8,6 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -17,13 +16,14 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ReplayMemory;
 import io.tidewater.core.log.Takeover;
+import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.runtime.MemoryUse;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
+import io.tidewater.protocol.routing.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,11 +87,11 @@ final class Claims {
 
         long lastLoadOf(ShardId shard);
 
-        boolean isSetAside(NodeStatus node);
+        boolean isDrained(NodeStatus node);
     }
 
     private interface Start {
-        CompletableFuture<Takeover.Outcome<Manifest>> run(Takeover<Manifest> takeover);
+        CompletableFuture<Takeover.Outcome<ShardState>> run(Takeover<ShardState> takeover);
     }
 
     private final LogRecord.Claim mine;
@@ -102,7 +102,7 @@ final class Claims {
     private final ShardMap map;
     private final Membership membership;
     private final ReplayMemory replayMemory;
-    private final Replay<Manifest> replay;
+    private final Replay<ShardState> replay;
     private final Standby standby;
     private final Transport peers;
     private final Listener listener;
@@ -110,7 +110,7 @@ final class Claims {
     private final Map<ShardId, Stalls.Work> changing = new HashMap<>();
 
     /** The replays of shards that are about to come. */
-    private final Map<ShardId, CompletableFuture<Replay.Result<Manifest>>> prepared = new HashMap<>();
+    private final Map<ShardId, CompletableFuture<Replay.Result<ShardState>>> prepared = new HashMap<>();
 
     /** The shards that are to be taken from a slow node, as soon as their logs are read. */
     private final Set<ShardId> toRelieve = new HashSet<>();
@@ -228,7 +228,7 @@ final class Claims {
             return Futures.done();
         }
         replayMemory.begin(id);
-        CompletableFuture<Replay.Result<Manifest>> read = readLog(id);
+        CompletableFuture<Replay.Result<ShardState>> read = readLog(id);
         prepared.put(id, read);
         loop.resume(read).whenComplete((_, failure) -> {
             Duration kept = failure == null ? timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE) : Duration.ZERO;
@@ -241,8 +241,8 @@ final class Claims {
         return read;
     }
 
-    private CompletableFuture<Replay.Result<Manifest>> readLog(ShardId id) {
-        CompletableFuture<Replay.Result<Manifest>> earlier = prepared.remove(id);
+    private CompletableFuture<Replay.Result<ShardState>> readLog(ShardId id) {
+        CompletableFuture<Replay.Result<ShardState>> earlier = prepared.remove(id);
         return earlier == null ? standby.replay(id) : replay.resume(id, earlier);
     }
 
@@ -319,10 +319,10 @@ final class Claims {
                 return;
             }
             switch (outcome) {
-                case Takeover.Won<Manifest> won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
-                case Takeover.FoundSplit<Manifest> _ -> succeed(id, Takeover::run);
-                case Takeover.FoundNoSplit<Manifest>(ShardId ancestor) -> forgetSplit(ancestor, id);
-                case Takeover.Yielded<Manifest> _ -> enter(id, null);
+                case Takeover.Won<ShardState> won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
+                case Takeover.FoundSplit<ShardState> _ -> succeed(id, Takeover::run);
+                case Takeover.FoundNoSplit<ShardState>(ShardId ancestor) -> forgetSplit(ancestor, id);
+                case Takeover.Yielded<ShardState> _ -> enter(id, null);
             }
         });
     }
@@ -339,7 +339,7 @@ final class Claims {
         if (claimant == null) {
             return Takeover.Verdict.UNSURE;
         }
-        if (!claimant.run().equals(claim.run()) || !claimant.storeReachable() || listener.isSetAside(claimant)) {
+        if (!claimant.run().equals(claim.run()) || !claimant.storeReachable() || listener.isDrained(claimant)) {
             return Takeover.Verdict.DISPLACE;
         }
         if (claimant.shards().stream().anyMatch(held -> held.id().equals(id.name()))) {
@@ -362,7 +362,7 @@ final class Claims {
         loop.schedule(timeout, cause.code().retryable() ? () -> enter(id, null) : () -> attempt(id, Takeover::run));
     }
 
-    private void serve(ShardId id, Takeover.Won<Manifest> won, Duration took) {
+    private void serve(ShardId id, Takeover.Won<ShardState> won, Duration took) {
         var shard = new Shard(won, node, pools.leaseTo(id), this::gather);
         LOG.info(
                 "serving shard {} at epoch {}, after {} ms and {} log objects",

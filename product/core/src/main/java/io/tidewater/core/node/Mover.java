@@ -3,10 +3,10 @@ package io.tidewater.core.node;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.control.Directory;
+import io.tidewater.core.control.ClusterView;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.control.Placement;
-import io.tidewater.core.control.Survey;
+import io.tidewater.core.control.RoutingTable;
 import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -31,7 +31,7 @@ final class Mover {
     private final Timing timing;
     private final ShardMap map;
     private final Membership membership;
-    private final Directory directory;
+    private final RoutingTable routingTable;
     private final Claims claims;
 
     /** Shards that have been packed for their move, and need not be again while they wait for their turn. */
@@ -42,12 +42,18 @@ final class Mover {
     private int leftToHandOver = Integer.MAX_VALUE;
     private long progressedNanos;
 
-    Mover(Scheduler loop, Timing timing, ShardMap map, Membership membership, Directory directory, Claims claims) {
+    Mover(
+            Scheduler loop,
+            Timing timing,
+            ShardMap map,
+            Membership membership,
+            RoutingTable routingTable,
+            Claims claims) {
         this.loop = loop;
         this.timing = timing;
         this.map = map;
         this.membership = membership;
-        this.directory = directory;
+        this.routingTable = routingTable;
         this.claims = claims;
         this.unhurriedNanos = loop.nanoTime();
     }
@@ -62,7 +68,7 @@ final class Mover {
         if (formerShards.isEmpty()) {
             recovered.complete(null);
         } else {
-            directory.awaitOwners(timing.reassembly());
+            routingTable.awaitOwners(timing.reassembly());
             loop.schedule(timing.recovery(), () -> recovered.complete(null));
         }
     }
@@ -72,9 +78,9 @@ final class Mover {
     }
 
     /** An owner that hears of a later claim need not wait for its next write to tell its clients. */
-    void closeSuperseded(Survey survey) {
+    void closeSuperseded(ClusterView view) {
         for (Shard shard : claims.served()) {
-            Survey.Holder holder = survey.holderOf(shard.id().name());
+            ClusterView.Holder holder = view.holderOf(shard.id().name());
             if (map.isSplit(shard.id())) {
                 shard.close("another node has split it, or a loss has undone the split that made it");
             } else if (holder != null && holder.shard().epoch() > shard.epoch()) {
@@ -88,14 +94,14 @@ final class Mover {
      *
      * @param storeIsSlow for this node too. It then leaves a live holder alone, since its reads would only slow the store further
      */
-    void takeOrphans(NodeStatus self, Survey survey, boolean storeIsSlow) {
-        int rank = survey.takers().indexOf(self);
-        for (Directory.Orphan orphan : directory.orphans()) {
+    void takeOrphans(NodeStatus self, ClusterView view, boolean storeIsSlow) {
+        int rank = view.takers().indexOf(self);
+        for (RoutingTable.Orphan orphan : routingTable.orphans()) {
             String shard = orphan.shard().name();
             boolean myTurn = orphan.taker().equals(self.address())
                     ? !orphan.overdue().isNegative()
                     : rank >= 0 && orphan.overdue().compareTo(timing.stepIn(rank)) > 0;
-            if (formerShards.contains(shard) || (myTurn && (!storeIsSlow || survey.holderOf(shard) == null))) {
+            if (formerShards.contains(shard) || (myTurn && (!storeIsSlow || view.holderOf(shard) == null))) {
                 claims.take(orphan.shard());
             }
         }
@@ -106,8 +112,8 @@ final class Mover {
     }
 
     /** Gives true if the map asks for something that must wait, and should be looked at again at the next tick. */
-    boolean followMap(NodeStatus self, Survey survey) {
-        relieveSlowNodes(self, survey);
+    boolean followMap(NodeStatus self, ClusterView view) {
+        relieveSlowNodes(self, view);
         if (self.pool().triggered() == 0) {
             unhurriedNanos = loop.nanoTime();
         }
@@ -117,15 +123,15 @@ final class Mover {
                 && loop.nanoTime() - unhurriedNanos < timing.discovery().toNanos();
         boolean waiting = false;
         for (Shard shard : claims.served()) {
-            Optional<NodeStatus> to = survey.destinationOf(new Survey.Holder(self, shard.status()));
-            ClusterMap.Assignment place = survey.placeOf(shard.id().name());
+            Optional<NodeStatus> to = view.destinationOf(new ClusterView.Holder(self, shard.status()));
+            ClusterMap.Assignment place = view.placeOf(shard.id().name());
             boolean splits = place != null
                     && place.splits()
                     && shard.id().canSplit()
-                    && survey.placer().isPresent();
+                    && view.placer().isPresent();
             waiting |= to.isPresent() || splits;
-            if (to.isPresent() && survey.map().setsAside(self)) {
-                claims.shed(shard, to.get(), () -> directory.mayHaveShards(to.get()));
+            if (to.isPresent() && view.map().drains(self)) {
+                claims.shed(shard, to.get(), () -> routingTable.mayHaveShards(to.get()));
             } else if (to.isPresent() && !inBurst) {
                 handOver(shard, to.get(), shard.waitingForStore().compareTo(timing.suspicion()) > 0 || !self.steady());
             } else if (splits && !inBurst && claims.isQuiet() && shard.shortenLog()) {
@@ -136,28 +142,28 @@ final class Mover {
     }
 
     /** A slow node may be slow to read the map too, so its shards are claimed without waiting for it. */
-    private void relieveSlowNodes(NodeStatus self, Survey survey) {
-        survey.live().stream()
-                .filter(survey.map()::setsAside)
+    private void relieveSlowNodes(NodeStatus self, ClusterView view) {
+        view.live().stream()
+                .filter(view.map()::drains)
                 .flatMap(slow -> slow.shards().stream())
-                .flatMap(shard -> Stream.ofNullable(survey.holderOf(shard.id())))
+                .flatMap(shard -> Stream.ofNullable(view.holderOf(shard.id())))
                 .filter(holder ->
-                        survey.destinationOf(holder).filter(self::equals).isPresent())
+                        view.destinationOf(holder).filter(self::equals).isPresent())
                 .forEach(holder -> claims.takeOnceRead(
-                        ShardId.parse(holder.shard().id(), map.roots()), () -> directory.mayHaveShards(self)));
+                        ShardId.parse(holder.shard().id(), map.roots()), () -> routingTable.mayHaveShards(self)));
     }
 
     /**
      * Hands every shard over. It works out the placement itself, among the nodes that it reaches, so that it can stop without a
      * placer. Gives true once no shard is left, or no node is left to take one.
      */
-    boolean evacuate(NodeStatus self, Survey survey, Function<Survey, Placement> placement) {
-        var reached = new Survey(
-                survey.map(),
-                survey.live().stream()
+    boolean evacuate(NodeStatus self, ClusterView view, Function<ClusterView, Placement> placement) {
+        var reached = new ClusterView(
+                view.map(),
+                view.live().stream()
                         .filter(node -> node.equals(self) || membership.reaches(node.address()))
                         .toList(),
-                survey.silent());
+                view.silent());
         if (reached.takers().isEmpty()
                 || !self.storeReachable()
                 || (claims.isQuiet() && claims.served().isEmpty())) {
@@ -189,7 +195,7 @@ final class Mover {
             loop.schedule(timing.discovery(), () -> packed.remove(shard));
         }
         if ((hurried || packed.contains(shard)) && membership.confirms(to.address())) {
-            claims.handOver(shard, to, () -> membership.reaches(to.address()) && directory.mayHaveShards(to));
+            claims.handOver(shard, to, () -> membership.reaches(to.address()) && routingTable.mayHaveShards(to));
         }
     }
 }

@@ -7,7 +7,9 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.core.arrival.Ask;
+import io.tidewater.core.arrival.Delivery;
+import io.tidewater.core.arrival.Request;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.control.Capacity;
@@ -20,25 +22,23 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.rows.RowChecker;
 import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.KnownTablet;
-import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.ProcessorTime;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
-import io.tidewater.core.shard.Ask;
-import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.NodeServices;
-import io.tidewater.core.shard.Request;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.protocol.routing.RouterOptions;
+import io.tidewater.protocol.routing.Transport;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -123,7 +123,7 @@ public final class Node {
                         env.store(),
                         () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))
                 .thenCompose(new Upgrade(env, settings)::ifNeeded)
-                .thenCompose(this::heedLandmarks)
+                .thenCompose(this::heedWrittenPositions)
                 .thenComposeAsync(
                         cluster -> {
                             levels.start(cluster);
@@ -149,17 +149,20 @@ public final class Node {
                             started = true;
                             controller().start(restarts);
                             routes.follow(
-                                    this::awaitRoutes, controller().directory().routes());
+                                    this::awaitRoutes,
+                                    controller().routingTable().routes());
                         },
                         env.loop());
     }
 
-    private CompletableFuture<ClusterFile> heedLandmarks(ClusterFile cluster) {
-        if (env.landmarks().recalled().isEmpty()) {
+    private CompletableFuture<ClusterFile> heedWrittenPositions(ClusterFile cluster) {
+        if (env.writtenPositions().recalled().isEmpty()) {
             return Futures.completed(cluster);
         }
-        var witness = new Witness(env, membership.highWater(), cluster.roots(), objection);
-        return Futures.done().thenComposeAsync(_ -> witness.begin(), env.loop()).thenApply(_ -> cluster);
+        var startupCheck = new StartupLogCheck(env, membership.highWater(), cluster.roots(), objection);
+        return Futures.done()
+                .thenComposeAsync(_ -> startupCheck.begin(), env.loop())
+                .thenApply(_ -> cluster);
     }
 
     /**
@@ -279,7 +282,7 @@ public final class Node {
 
     /**
      * Completes with the reason if another process is to keep this node's address, the cluster's level has passed its
-     * release, or a {@link Witness} objects. The process must then end without a {@link #drain}, which would speak for the
+     * release, or a {@link StartupLogCheck} objects. The process must then end without a {@link #drain}, which would speak for the
      * other and delete its heartbeat.
      */
     public CompletableFuture<String> ousted() {
@@ -384,7 +387,7 @@ public final class Node {
     /** A client may be refused the routes, but this node's own feed would end for good. */
     private CompletableFuture<Reply> awaitRoutes(Call.GetRoutes call) {
         CompletableFuture<Reply> reply = Futures.pending();
-        inbox.runNow(() -> controller().directory().answer(call, reply));
+        inbox.runNow(() -> controller().routingTable().answer(call, reply));
         return reply;
     }
 

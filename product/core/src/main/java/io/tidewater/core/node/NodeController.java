@@ -9,18 +9,17 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.PeerWaits;
 import io.tidewater.core.control.Capacity;
-import io.tidewater.core.control.Directory;
+import io.tidewater.core.control.ClusterView;
+import io.tidewater.core.control.Cooldown;
 import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.control.Placement;
 import io.tidewater.core.control.Placer;
-import io.tidewater.core.control.Setbacks;
+import io.tidewater.core.control.RoutingTable;
 import io.tidewater.core.control.StoreAccess;
 import io.tidewater.core.control.StoreWaits;
-import io.tidewater.core.control.Survey;
 import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -29,6 +28,7 @@ import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.protocol.routing.Transport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,9 +55,9 @@ final class NodeController implements Claims.Listener {
     private final StoreAccess storeAccess;
     private final StoreWaits storeWaits;
     private final PeerWaits relayed;
-    private final Setbacks setbacks;
+    private final Cooldown cooldown;
     private final Placer placer;
-    private final Directory directory;
+    private final RoutingTable routingTable;
     private final Claims claims;
     private final ShardRouter shardRouter;
     private final Mover mover;
@@ -66,7 +66,7 @@ final class NodeController implements Claims.Listener {
     private final CompletableFuture<Void> drained = Futures.pending();
     private List<NodeReport.PeerWait> peerWaits = List.of();
     private NodeStatus self;
-    private Survey survey;
+    private ClusterView view;
     private long load;
     private long beat;
     private long reviewDueNanos;
@@ -98,22 +98,23 @@ final class NodeController implements Claims.Listener {
         this.levels = levels;
         this.storeAccess = new StoreAccess(node.env(), timing, membership, node.stalls());
         this.storeWaits = new StoreWaits(node.env(), timing);
-        this.setbacks = new Setbacks(loop, timing);
+        this.cooldown = new Cooldown(loop, timing);
         this.placer = new Placer(node.env(), timing, node.stalls(), this::mapChanged);
-        this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
+        this.routingTable =
+                new RoutingTable(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
         this.claims = new Claims(mine, node, pools, map, membership, peers, this);
         this.shardRouter = new ShardRouter(mine.address(), loop, timing, map, claims, this::routeOf);
-        this.mover = new Mover(loop, timing, map, membership, directory, claims);
+        this.mover = new Mover(loop, timing, map, membership, routingTable, claims);
         this.shutdownMarks = new ShutdownMarks(membership.highWater());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
         this.gaugeDueNanos = loop.nanoTime();
         this.self = status();
-        this.survey = new Survey(placer.map(), List.of(self), List.of());
+        this.view = new ClusterView(placer.map(), List.of(self), List.of());
     }
 
     void start(int restarts) {
-        setbacks.restarted(restarts);
+        cooldown.restarted(restarts);
         mover.start();
         tick();
     }
@@ -131,8 +132,8 @@ final class NodeController implements Claims.Listener {
                 .handle((_, _) -> null);
     }
 
-    Directory directory() {
-        return directory;
+    RoutingTable routingTable() {
+        return routingTable;
     }
 
     ShardRouter shardRouter() {
@@ -149,7 +150,7 @@ final class NodeController implements Claims.Listener {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "this node cannot read the store, so it does not know its peers");
         }
-        directory.answer(call, reply);
+        routingTable.answer(call, reply);
     }
 
     NodeStatus status() {
@@ -163,8 +164,8 @@ final class NodeController implements Claims.Listener {
                 mine.run(),
                 startedAtMillis,
                 ++beat,
-                !setbacks.areRecent() && !membership.isLagging() && !isAside(),
-                setbacks.areRecent(),
+                !cooldown.areRecent() && !membership.isLagging() && !isAside(),
+                cooldown.areRecent(),
                 membership.explainsSilence() || !recovered().isDone(),
                 draining || membership.isIsolated(),
                 storeAccess.works(),
@@ -208,16 +209,16 @@ final class NodeController implements Claims.Listener {
     Reply.Status clusterStatus() {
         resurvey();
         boolean settled = membership.isComplete()
-                && directory.allServed()
-                && placementOf(survey).isSettled();
+                && routingTable.allServed()
+                && placementOf(view).isSettled();
         return new Reply.Status(
-                survey.live(),
-                survey.silent(),
-                directory.routes().routes(),
+                view.live(),
+                view.silent(),
+                routingTable.routes().routes(),
                 settled,
-                survey.placer().map(NodeStatus::address).orElse(null),
-                survey.live().stream()
-                        .filter(this::isSetAside)
+                view.placer().map(NodeStatus::address).orElse(null),
+                view.live().stream()
+                        .filter(this::isDrained)
                         .map(NodeStatus::address)
                         .toList());
     }
@@ -235,7 +236,7 @@ final class NodeController implements Claims.Listener {
 
     void peersChanged() {
         reviewDueNanos = loop.nanoTime();
-        if (survey.live().size() <= NODES_SURVEYED_AT_ONCE) {
+        if (view.live().size() <= NODES_SURVEYED_AT_ONCE) {
             reviewSoon();
         }
     }
@@ -248,22 +249,22 @@ final class NodeController implements Claims.Listener {
 
     @Override
     public void lost() {
-        setbacks.lostClaim();
+        cooldown.lostClaim();
     }
 
     @Override
     public long lastLoadOf(ShardId shard) {
-        return directory.lastLoadOf(shard);
+        return routingTable.lastLoadOf(shard);
     }
 
     @Override
-    public boolean isSetAside(NodeStatus other) {
-        return placer.map().setsAside(other);
+    public boolean isDrained(NodeStatus other) {
+        return placer.map().drains(other);
     }
 
     /** Only the placer spreads the news at once, or each map would make every node ping every other. */
     private void mapChanged() {
-        setbacks.follow(isAside());
+        cooldown.follow(isAside());
         announceDue |= isPlacer();
         peersChanged();
     }
@@ -272,7 +273,7 @@ final class NodeController implements Claims.Listener {
         if (surveyIsStale) {
             resurvey();
         }
-        return directory.routeOf(shard);
+        return routingTable.routeOf(shard);
     }
 
     private void announceSoon() {
@@ -293,13 +294,13 @@ final class NodeController implements Claims.Listener {
         membership.tick();
         levels.tick();
         storeAccess.tick();
-        setbacks.follow(isAside());
+        cooldown.follow(isAside());
         measure();
-        if (survey.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
+        if (view.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
             review();
         }
         claims.tick();
-        claims.standby().tick(survey, claims.served());
+        claims.standby().tick(view, claims.served());
     }
 
     private void measure() {
@@ -333,27 +334,25 @@ final class NodeController implements Claims.Listener {
                 || peerWaits.stream()
                         .anyMatch(wait -> wait.lowMillis() > timing.tick().toMillis())) {
             // In a large cluster their turn for a ping may be seconds away.
-            Placer.judgesIn(survey)
-                    .filter(judge -> !judge.equals(mine.address()))
-                    .forEach(membership::announceTo);
+            Placer.judgesIn(view).filter(judge -> !judge.equals(mine.address())).forEach(membership::announceTo);
         }
     }
 
     private void review() {
         reviewQueued = false;
         resurvey();
-        mover.closeSuperseded(survey);
+        mover.closeSuperseded(view);
         boolean unfinished = true;
         if (draining) {
-            if (mover.evacuate(self, survey, this::placementOf)) {
+            if (mover.evacuate(self, view, this::placementOf)) {
                 drained.complete(null);
             }
-        } else if (membership.isIsolated() && !survey.takers().isEmpty()) {
+        } else if (membership.isIsolated() && !view.takers().isEmpty()) {
             claims.served().forEach(shard -> shard.close("this node has long been cut from most of the cluster"));
         } else if (membership.isComplete()) {
-            placer.review(self, survey, () -> placementOf(survey));
-            mover.takeOrphans(self, survey, storeWaits.isSlowEverywhere());
-            unfinished = mover.followMap(self, survey) || !directory.orphans().isEmpty() || isPlacer();
+            placer.review(self, view, () -> placementOf(view));
+            mover.takeOrphans(self, view, storeWaits.isSlowEverywhere());
+            unfinished = mover.followMap(self, view) || !routingTable.orphans().isEmpty() || isPlacer();
         }
         reviewDueNanos =
                 loop.nanoTime() + (unfinished ? 0 : timing.failureTimeout().toNanos());
@@ -363,20 +362,20 @@ final class NodeController implements Claims.Listener {
         }
     }
 
-    private Placement placementOf(Survey some) {
-        return new Placement(some, map, node.settings(), directory.isAtRest(), placer.spared());
+    private Placement placementOf(ClusterView some) {
+        return new Placement(some, map, node.settings(), routingTable.isAtRest(), placer.spared());
     }
 
     private void resurvey() {
         surveyIsStale = false;
         self = status();
-        survey = new Survey(
+        view = new ClusterView(
                 placer.map(),
                 Stream.concat(membership.livePeers().stream(), Stream.of(self))
                         .sorted(Comparator.comparing(NodeStatus::address))
                         .toList(),
                 membership.deadPeers());
-        directory.update(survey);
-        pools.workers().share(survey.live().indexOf(self), survey.live().size());
+        routingTable.update(view);
+        pools.workers().share(view.live().indexOf(self), view.live().size());
     }
 }

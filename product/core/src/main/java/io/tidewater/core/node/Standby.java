@@ -1,20 +1,20 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.core.control.ClusterView;
 import io.tidewater.core.control.Membership;
-import io.tidewater.core.control.Survey;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.LogFollower;
 import io.tidewater.core.log.Replay;
+import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.pack.CacheSweeper;
 import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.MemoryPool;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ final class Standby {
         Long lateNanos;
 
         @Nullable
-        LogFollower<Manifest> start;
+        LogFollower<ShardState> start;
 
         List<Snapshot.Pack> packs = List.of();
 
@@ -75,7 +75,7 @@ final class Standby {
     private final MemoryPool memory;
     private final ShardMap map;
     private final Membership membership;
-    private final Replay<Manifest> replay;
+    private final Replay<ShardState> replay;
     private final PackMirror mirror;
     private final CacheSweeper sweeper;
     private final BooleanSupplier busy;
@@ -92,7 +92,7 @@ final class Standby {
             NodeServices node,
             ShardMap map,
             Membership membership,
-            Replay<Manifest> replay,
+            Replay<ShardState> replay,
             MemoryPool memory,
             BooleanSupplier hurried) {
         this.address = address;
@@ -112,7 +112,7 @@ final class Standby {
         this.pauseEndsNanos = nextPlanNanos;
     }
 
-    void tick(Survey survey, List<Shard> served) {
+    void tick(ClusterView view, List<Shard> served) {
         long now = env.loop().nanoTime();
         if (busy.getAsBoolean()) {
             calmAtNanos = now + TIMEOUTS_OF_CALM * timeoutNanos;
@@ -126,9 +126,9 @@ final class Standby {
         if (enabled && now - nextPlanNanos >= 0) {
             nextPlanNanos = now + timeoutNanos;
             packsChanged = true;
-            survey.wardsOf(address).forEach(ward -> {
-                ShardId shard = ShardId.parse(ward.shard().id(), map.roots());
-                String owner = ward.node().address();
+            view.followedBy(address).forEach(followed -> {
+                ShardId shard = ShardId.parse(followed.shard().id(), map.roots());
+                String owner = followed.node().address();
                 Watch watch = watches.computeIfAbsent(shard, _ -> new Watch(owner, now));
                 watch.owner = owner;
                 watch.wantedNanos = now;
@@ -136,7 +136,7 @@ final class Standby {
             watches.values().removeIf(watch -> now - watch.wantedNanos > TIMEOUTS_OF_GRACE * timeoutNanos);
         }
         watches.forEach((shard, watch) -> {
-            Survey.Holder holder = survey.holderOf(shard.name());
+            ClusterView.Holder holder = view.holderOf(shard.name());
             if (holder != null && holder.node().address().equals(watch.owner)) {
                 follow(shard, watch, holder.shard(), now);
             }
@@ -199,9 +199,9 @@ final class Standby {
     }
 
     /** Replays the shard for a takeover, from as far as this node has read. */
-    CompletableFuture<Replay.Result<Manifest>> replay(ShardId shard) {
+    CompletableFuture<Replay.Result<ShardState>> replay(ShardId shard) {
         Watch watch = watches.get(shard);
-        LogFollower<Manifest> start = watch == null ? null : watch.start;
+        LogFollower<ShardState> start = watch == null ? null : watch.start;
         if (watch == null || start == null) {
             return replay.load(shard);
         }

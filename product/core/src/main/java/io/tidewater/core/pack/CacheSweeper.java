@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /**
  * Evicts the packs that the node has no use for, whatever the reason: their rows were merged, their shard has moved or
- * has another heir, or they were never committed. Runs on the loop.
+ * has another standby, or they were never committed. Runs on the loop.
  */
 public final class CacheSweeper {
     private final Environment env;
@@ -17,7 +17,7 @@ public final class CacheSweeper {
         this.env = env;
     }
 
-    /** A pack goes at the second sweep in a row that finds it unused, since it may be on its way to the log or to an heir. */
+    /** A pack goes at the second sweep in a row that finds it unused, since it may be on its way to the log or to a standby. */
     public void sweep(Set<String> inUse) {
         Set<String> unused =
                 env.cache().keys().stream().filter(key -> !inUse.contains(key)).collect(Collectors.toSet());

@@ -6,10 +6,11 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.lease.RowMemory;
-import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.runtime.Turn;
+import io.tidewater.core.workers.WorkerPool;
 import io.tidewater.store.Due;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
@@ -64,7 +65,7 @@ final class Backlog {
 
     private final Scheduler loop;
     private final Supplier<WorkerPool> workers;
-    private final Appetites appetites;
+    private final RecentUsage recentUsage;
     private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
     private final MemoryPool memory;
@@ -92,7 +93,7 @@ final class Backlog {
         this.floodedUntilNanos = loop.nanoTime();
         this.mostWaitUntilNanos = loop.nanoTime();
         this.unrivalledNanos = loop.nanoTime();
-        this.appetites = new Appetites(memory.mostBytes() / 16);
+        this.recentUsage = new RecentUsage(memory.mostBytes() / 16);
         this.settings = settings;
         this.memory = memory;
         this.store = store;
@@ -133,13 +134,13 @@ final class Backlog {
     }
 
     private double greedOf(TableName table, long waitingBytes) {
-        return appetites.greedOf(table, (double) waitingBytes / Turn.BYTES);
+        return recentUsage.greedOf(table, (double) waitingBytes / Turn.BYTES);
     }
 
     private void lookSoon() {
         if (!lines.isEmpty()) {
             floodedUntilNanos = loop.nanoTime() + FLOOD_LINGERS.toNanos();
-            if (appetites.areMost(lines.size())) {
+            if (recentUsage.areMost(lines.size())) {
                 mostWaitUntilNanos = loop.nanoTime() + MAJORITY_LINGERS.toNanos();
             }
         }
@@ -269,7 +270,7 @@ final class Backlog {
             if (!isShort()) {
                 return null;
             }
-            survey();
+            view();
             if (stranded) {
                 return "this node holds " + memory.heldBytes() + " bytes of rows, and the bucket of " + log
                         + " does not answer";
@@ -293,7 +294,7 @@ final class Backlog {
             if (!isShort()) {
                 return false;
             }
-            survey();
+            view();
             double free = fractionFree();
             double most = workers.get().hasCheckpoints() ? MOST_LEFT_FREE_FOR_CHECKPOINTS : MOST_LEFT_FREE;
             // A few rows fill no socket, and must not wait for a large batch that is stuck on its way.
@@ -307,7 +308,7 @@ final class Backlog {
         @Override
         public void letIn(TableName table, int rowBytes) {
             if (isShort()) {
-                appetites.add(table, Turn.costOf(rowBytes));
+                recentUsage.add(table, Turn.costOf(rowBytes));
             }
         }
 
@@ -324,7 +325,7 @@ final class Backlog {
         }
 
         /** It walks all shards, so it is not done for every append. */
-        private void survey() {
+        private void view() {
             if (loop.nanoTime() - surveyDueNanos < 0) {
                 return;
             }

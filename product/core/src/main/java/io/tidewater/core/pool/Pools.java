@@ -2,12 +2,16 @@ package io.tidewater.core.pool;
 
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.lease.Leases;
+import io.tidewater.core.memory.MemoryPool;
+import io.tidewater.core.memory.MemoryUse;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.MemoryPool;
-import io.tidewater.core.runtime.MemoryUse;
-import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.workers.DecodeQueue;
+import io.tidewater.core.workers.PriorityExecutor;
+import io.tidewater.core.workers.ReadAhead;
+import io.tidewater.core.workers.WorkerPool;
 
 /** What a node's shards draw from: memory, workers and caches. A shard sees only its {@link Leases}. Runs on the loop. */
 public final class Pools {
@@ -25,7 +29,7 @@ public final class Pools {
         backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), this::workers);
         state = new StateBudget(memory.pool(MemoryUse.STATE));
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
-        workers = new WorkerPool(settings, memory, env.loop(), new Urgently(env, backlog::isMemoryWanted));
+        workers = new WorkerPool(settings, memory, env.loop(), new PriorityExecutor(env, backlog::isMemoryWanted));
         packs = new ReadAhead(reader, env.cache(), env.loop(), memory.pool(MemoryUse.READ_AHEAD));
     }
 

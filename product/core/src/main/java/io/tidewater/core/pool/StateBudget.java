@@ -1,7 +1,7 @@
 package io.tidewater.core.pool;
 
 import io.tidewater.core.lease.StateMemory;
-import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.memory.MemoryPool;
 
 /**
  * Bounds the memory of a node's tables, schemas, streams and tombstones. Past half the budget each tablet gets a quota

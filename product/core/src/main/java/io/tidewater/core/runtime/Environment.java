@@ -2,12 +2,12 @@ package io.tidewater.core.runtime;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Lake;
-import io.tidewater.core.port.Landmarks;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
+import io.tidewater.core.port.WrittenPositions;
+import io.tidewater.protocol.routing.Transport;
 import io.tidewater.store.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,7 +34,7 @@ public record Environment(
         PackCache cache,
         RowDecoder decoder,
         ClusterLevel level,
-        Landmarks landmarks) {
+        WrittenPositions writtenPositions) {
     /** For a node that remembers nothing from one run to the next. */
     public Environment(
             Scheduler loop,
@@ -48,7 +48,19 @@ public record Environment(
             PackCache cache,
             RowDecoder decoder,
             ClusterLevel level) {
-        this(loop, background, chores, workers, cores, store, transport, lake, cache, decoder, level, Landmarks.NONE);
+        this(
+                loop,
+                background,
+                chores,
+                workers,
+                cores,
+                store,
+                transport,
+                lake,
+                cache,
+                decoder,
+                level,
+                WrittenPositions.NONE);
     }
 
     /** For a node of this release. */
@@ -77,7 +89,7 @@ public record Environment(
                 new ClusterLevel(Levels.NEWEST));
     }
 
-    public Environment with(Landmarks kept) {
+    public Environment with(WrittenPositions kept) {
         return new Environment(
                 loop, background, chores, workers, cores, store, transport, lake, cache, decoder, level, kept);
     }

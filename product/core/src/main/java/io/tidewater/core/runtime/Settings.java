@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
  * @param gather the time between a busy shard's log writes, unless a checkpoint or a read is waiting
- * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the heir
+ * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the standby
  * @param mergeAge the longest that a row waits for a background pass
  * @param mergesPerVersion a base table that nobody asks for is published after this many merges, or merge ages
  * @param rewriteWait how long checkpoints and look-ups wait, once, for files that stock readers misread to be written again

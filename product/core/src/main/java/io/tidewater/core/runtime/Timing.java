@@ -25,7 +25,7 @@ public record Timing(Duration failureTimeout) {
     }
 
     /** How far a node's rows may fall behind before its shards go to nodes that lack room. */
-    public Duration arrears() {
+    public Duration throughputCheck() {
         return failureTimeout.multipliedBy(2);
     }
 

@@ -40,7 +40,7 @@ final class LogMover {
         this.log = context.log();
         this.store = context.env().store();
         this.loop = context.env().loop();
-        this.turn = BucketChoice.turnOf(context.manifest().shard().toString());
+        this.turn = BucketChoice.turnOf(context.state().shard().toString());
     }
 
     void start() {
@@ -69,7 +69,7 @@ final class LogMover {
 
     /** Fails unless the bucket is quick with a write like the log's own. A small one would pass even if this node's link were full. */
     private CompletableFuture<Void> tryOut(int bucket) {
-        LogFolder folder = context.manifest().folder().in(bucket, store.buckets());
+        LogFolder folder = context.state().folder().in(bucket, store.buckets());
         var zeros = new byte[(int) Math.min(log.writeBytes(), MOST_TRIAL_BYTES)];
         return context.resume(loop.cancelAfter(BucketChoice.SLOW, store.overwrite(folder.trial(), zeros)))
                 .whenComplete(

@@ -6,6 +6,9 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.arrival.Ask;
+import io.tidewater.core.arrival.Delivery;
+import io.tidewater.core.arrival.Request;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
@@ -18,7 +21,22 @@ import io.tidewater.core.log.Takeover;
 import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.calls.CheckpointCalls;
+import io.tidewater.core.shard.calls.CheckpointWaits;
+import io.tidewater.core.shard.calls.ColumnGainer;
+import io.tidewater.core.shard.calls.DeleteCalls;
+import io.tidewater.core.shard.calls.Lookup;
+import io.tidewater.core.shard.calls.NamespaceCalls;
+import io.tidewater.core.shard.calls.Replacer;
+import io.tidewater.core.shard.calls.StatsCalls;
+import io.tidewater.core.shard.calls.StreamCalls;
+import io.tidewater.core.shard.calls.TableCalls;
+import io.tidewater.core.shard.calls.TransactionCalls;
+import io.tidewater.core.shard.calls.WholeSeals;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.definition.DefinitionPropagator;
+import io.tidewater.core.shard.definition.Reinstaller;
+import io.tidewater.core.shard.definition.Tombstones;
 import io.tidewater.core.shard.deletion.AncestorCleaner;
 import io.tidewater.core.shard.deletion.OrphanSweeper;
 import io.tidewater.core.shard.deletion.PartCollector;
@@ -27,18 +45,19 @@ import io.tidewater.core.shard.ingest.Admission;
 import io.tidewater.core.shard.ingest.Backpressure;
 import io.tidewater.core.shard.ingest.OfferedLoad;
 import io.tidewater.core.shard.ingest.Throttles;
+import io.tidewater.core.shard.maintenance.Expirer;
+import io.tidewater.core.shard.maintenance.Maintainer;
+import io.tidewater.core.shard.maintenance.Scrubber;
 import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.merge.Stager;
 import io.tidewater.core.shard.pack.Packer;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.publish.OwnCheckpoints;
+import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Publisher;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
-import io.tidewater.core.table.Expirer;
-import io.tidewater.core.table.Maintainer;
-import io.tidewater.core.table.OwnCheckpoints;
-import io.tidewater.core.table.PublishWaiters;
-import io.tidewater.core.table.Publisher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -67,7 +86,7 @@ public final class Shard {
     private final Merger merger;
     private final MergeTrigger mergeTrigger;
     private final Packer packer;
-    private final Scrubber lacks;
+    private final Scrubber scrubber;
     private final Reinstaller reinstaller;
     private final TableCalls tables;
     private final ColumnGainer gainer;
@@ -86,10 +105,10 @@ public final class Shard {
      *
      * @param gather how long records may wait for others to share their write
      */
-    public Shard(Takeover.Won<Manifest> won, NodeServices node, Leases leases, Supplier<Duration> gather) {
-        Manifest manifest = won.state();
+    public Shard(Takeover.Won<ShardState> won, NodeServices node, Leases leases, Supplier<Duration> gather) {
+        ShardState state = won.state();
         context = new ShardContext(
-                manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
+                state, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
         load = new OfferedLoad(node.env().loop());
         context.log().onClose(leases::close);
         context.log().beforeEachWrite(node.fetchCalls());
@@ -116,20 +135,20 @@ public final class Shard {
         throttles = new Throttles(context, node.limitedNamespaces());
         admission = new Admission(context, leases.rows(), backpressure, load, throttles);
         new StallMonitor(context, merger, admission).start();
-        lacks = new Scrubber(context);
-        lacks.start();
+        scrubber = new Scrubber(context);
+        scrubber.start();
 
         var tombstones = new Tombstones(context);
-        var intents = new DefinitionPropagator(context, tombstones);
-        var lookup = new Lookup(context, intents);
+        var propagator = new DefinitionPropagator(context, tombstones);
+        var lookup = new Lookup(context, propagator);
         var views = new Views(
-                manifest,
+                state,
                 node.env().store(),
                 context.log()::readableUntilMillis,
                 node.env().lake()::mayBeMisread);
         reinstaller = new Reinstaller(context);
         gainer = new ColumnGainer(context, lookup, views, publisher);
-        tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
+        tables = new TableCalls(context, lookup, propagator, tombstones, views, publisher, waiters, reinstaller);
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
@@ -143,16 +162,16 @@ public final class Shard {
         streams = new StreamCalls(
                 context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);
         var waits = new CheckpointWaits(node.env().loop());
-        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, waits);
+        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, scrubber, waits);
         stats = new StatsCalls(context, lookup, waits);
         namespaces = new NamespaceCalls(context);
         namespaces.start();
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
-    public static Replay<Manifest> replay(Environment env, int roots, Replay.Pacer pacer) {
+    public static Replay<ShardState> replay(Environment env, int roots, Replay.Pacer pacer) {
         return new Replay<>(
-                Manifest::new,
+                ShardState::new,
                 env.store(),
                 env.background(),
                 roots,
@@ -161,11 +180,11 @@ public final class Shard {
     }
 
     public ShardId id() {
-        return manifest().shard();
+        return state().shard();
     }
 
     public long epoch() {
-        return manifest().epoch();
+        return state().epoch();
     }
 
     /** Whether it still takes calls. It stops once it begins to split or to be handed over. */
@@ -178,9 +197,9 @@ public final class Shard {
     }
 
     public void onEnd(Consumer<End> action) {
-        Manifest manifest = manifest();
-        log().onClose(() -> action.accept(
-                new End(manifest.position(), log().whyClosed(), manifest.isSplit() ? manifest.snapshot() : null)));
+        ShardState state = state();
+        log().onClose(() ->
+                action.accept(new End(state.position(), log().whyClosed(), state.isSplit() ? state.snapshot() : null)));
     }
 
     /** Writes what is waiting, then the successor's claim, and ends. */
@@ -195,8 +214,7 @@ public final class Shard {
 
     /** A refusal may come as a failed future, or be thrown. */
     public CompletableFuture<Reply> serve(Request request) {
-        if (request.call() instanceof Call.BetweenShards call
-                && call.incarnation() != manifest().incarnation()) {
+        if (request.call() instanceof Call.BetweenShards call && call.incarnation() != state().incarnation()) {
             return refuseOtherIncarnation();
         }
         return reinstaller.before(request.call(), () -> dispatch(request));
@@ -223,7 +241,7 @@ public final class Shard {
         return log().barrier(ShardLog.Pace.GATHER)
                 .thenApply(_ -> Reply.Failure.of(
                         ErrorCode.BAD_REQUEST,
-                        "shard " + manifest().shard() + " and its caller are on different sides of an accepted loss."
+                        "shard " + state().shard() + " and its caller are on different sides of an accepted loss."
                                 + " If this lasts, stop every node and run `tidewater accept-loss` again"));
     }
 
@@ -292,7 +310,7 @@ public final class Shard {
     /** A split cannot be undone, so it must not move tables that work into a bucket that is down. */
     private CompletableFuture<Void> probeBucketOf(ShardId child) {
         Environment env = context.env();
-        ShardId shard = manifest().shard();
+        ShardId shard = state().shard();
         Optional<Integer> bucket = env.store().buckets().numberOf(Keys.logOf(child));
         if (bucket.equals(Optional.of(bucket()))) {
             return Futures.done();
@@ -352,7 +370,7 @@ public final class Shard {
 
     /** The keys of the packs that hold its unmerged rows. */
     public List<String> packsInUse() {
-        return manifest().packs().stream().map(Snapshot.Pack::key).toList();
+        return state().packs().stream().map(Snapshot.Pack::key).toList();
     }
 
     public int failingTablets() {
@@ -360,18 +378,18 @@ public final class Shard {
     }
 
     public NodeStatus.ShardStatus status() {
-        Manifest manifest = manifest();
+        ShardState state = state();
 
         return new NodeStatus.ShardStatus(
-                manifest.shard().name(),
-                manifest.epoch(),
+                state.shard().name(),
+                state.epoch(),
                 true,
-                manifest.position(),
+                state.position(),
                 packer.snapshotPosition(),
-                manifest.tablets().size(),
+                state.tablets().size(),
                 load.load(),
                 load.rowsPerSecond(),
-                manifest.holdings().unmergedBytes(),
+                state.packReferences().unmergedBytes(),
                 mergeTrigger.oldestUnmergedMillis(),
                 problem());
     }
@@ -380,14 +398,14 @@ public final class Shard {
     private @Nullable String problem() {
         return Stream.concat(
                         admission.problem().stream(),
-                        Stream.concat(merger.causes().stream(), lacks.problem().stream())
+                        Stream.concat(merger.causes().stream(), scrubber.problem().stream())
                                 .limit(1))
                 .reduce((refusal, cause) -> refusal + "; " + cause)
                 .orElse(null);
     }
 
     private CompletableFuture<Reply> splitUnlessDone(String name) {
-        ShardId shard = manifest().shard();
+        ShardId shard = state().shard();
         if (shard.name().equals(name) && shard.canSplit()) {
             return split().thenApply(_ -> new Reply.Done());
         }
@@ -412,7 +430,7 @@ public final class Shard {
         return context.log();
     }
 
-    private Manifest manifest() {
-        return context.manifest();
+    private ShardState state() {
+        return context.state();
     }
 }

@@ -8,7 +8,7 @@ import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.ingest.Admission;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.state.Agenda;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -49,13 +49,9 @@ final class StallMonitor {
     private CompletableFuture<Void> look() {
         earlier = debts;
         debts = new LinkedHashMap<>();
-        Manifest manifest = context.manifest();
+        ShardState state = context.state();
         if (context.log().waitingForStore().isPositive()) {
-            owe(
-                    "the log of shard " + manifest.shard(),
-                    null,
-                    manifest.position(),
-                    "the store has not taken its next object");
+            owe("the log of shard " + state.shard(), null, state.position(), "the store has not taken its next object");
         }
         admission
                 .waits()

@@ -27,13 +27,13 @@ final class StateQuota {
     }
 
     private void report() {
-        memory.holds(context.manifest().stateBytes());
+        memory.holds(context.state().stateBytes());
     }
 
     private CompletableFuture<Void> logIfChanged() {
         long bytes = memory.quotaBytes();
-        return bytes == context.manifest().rationBytes()
+        return bytes == context.state().quotaBytes()
                 ? Futures.done()
-                : context.log().commit(new LogRecord.Ration(bytes == Long.MAX_VALUE ? null : bytes), ShardLog.Pace.NOW);
+                : context.log().commit(new LogRecord.Quota(bytes == Long.MAX_VALUE ? null : bytes), ShardLog.Pace.NOW);
     }
 }

@@ -2,7 +2,7 @@ package io.tidewater.core.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -113,7 +113,7 @@ class PlacementTest {
     void aNodeThatFailedLatelyIsGivenNothingByAMoveADrainOrADeath() {
         assertGivenNothingOnceAmong(failedLately);
 
-        assertThat(heirsOf("n0")).hasSize(4).containsOnly("n2");
+        assertThat(standbysOf("n0")).hasSize(4).containsOnly("n2");
     }
 
     private void assertGivenNothingOnceAmong(Set<String> troubled) {
@@ -128,12 +128,12 @@ class PlacementTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
-    void aNodeThatIsSetAsideInheritsNothing(int nodes) {
+    void aNodeThatIsDrainedInheritsNothing(int nodes) {
         growTo(nodes);
         answerIn(500, "n1");
         write();
 
-        assertThat(heirsOf("n0")).hasSameSizeAs(owned.get("n0")).doesNotContain("n1");
+        assertThat(standbysOf("n0")).hasSameSizeAs(owned.get("n0")).doesNotContain("n1");
     }
 
     @Test
@@ -141,7 +141,7 @@ class PlacementTest {
         growTo(3);
         failedLately.add("n1");
 
-        assertThat(heirsOf("n0")).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+        assertThat(standbysOf("n0")).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
     }
 
     @ParameterizedTest
@@ -151,7 +151,7 @@ class PlacementTest {
         full.addAll(List.of(nodes.split(" ")));
         write();
 
-        assertThat(heirsOf("n0")).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+        assertThat(standbysOf("n0")).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
     }
 
     @Test
@@ -161,19 +161,19 @@ class PlacementTest {
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
         known.shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 10));
 
-        assertThat(heirsOf("n0")).contains("n1");
+        assertThat(standbysOf("n0")).contains("n1");
         draining.add("n0");
         assertThat(destinations()).contains("n1");
     }
 
     /** Who takes each of the node's shards if it dies. */
-    private List<String> heirsOf(String dead) {
-        var rest = new Survey(
+    private List<String> standbysOf(String dead) {
+        var rest = new ClusterView(
                 map,
                 statuses().stream().filter(node -> !node.address().equals(dead)).toList(),
                 List.of(dead));
         return owned.get(dead).stream()
-                .map(shard -> rest.standbyOf(survey().holderOf(shard.name())).orElseThrow())
+                .map(shard -> rest.standbyOf(view().holderOf(shard.name())).orElseThrow())
                 .toList();
     }
 
@@ -210,14 +210,14 @@ class PlacementTest {
         growTo(30);
         for (ClusterMap some : List.of(map, ClusterMap.empty(0))) {
             map = some;
-            Survey before = survey();
+            ClusterView before = view();
             owned.forEach((dead, shards) -> {
-                List<String> heirs = heirsOf(dead);
-                assertThat(heirs)
-                        .allMatch(
-                                heir -> Collections.frequency(heirs, heir) <= Math.ceilDiv(shards.size(), Ring.REACH));
+                List<String> standbys = standbysOf(dead);
+                assertThat(standbys)
+                        .allMatch(standby ->
+                                Collections.frequency(standbys, standby) <= Math.ceilDiv(shards.size(), Ring.REACH));
                 for (int i = 0; i < shards.size(); i++) {
-                    assertThat(before.wardsOf(heirs.get(i)))
+                    assertThat(before.followedBy(standbys.get(i)))
                             .contains(before.holderOf(shards.get(i).name()));
                 }
             });
@@ -227,7 +227,7 @@ class PlacementTest {
     @Test
     void anOutlierIsEmptiedInOneStepOntoItsStandbys() {
         growTo(12);
-        List<String> standbys = heirsOf("n7");
+        List<String> standbys = standbysOf("n7");
         answerIn(300, "n7");
 
         assertThat(destinations()).containsExactlyInAnyOrderElementsOf(standbys);
@@ -390,7 +390,7 @@ class PlacementTest {
         answerIn(500, "n2");
         settle(false);
 
-        var without = new Survey(map, statuses().subList(0, 2), List.of("n2"));
+        var without = new ClusterView(map, statuses().subList(0, 2), List.of("n2"));
         map = new Placement(without, known, Settings.defaults(), false, Set.of())
                 .toMap(statuses().getFirst());
 
@@ -468,16 +468,16 @@ class PlacementTest {
         settle(false);
     }
 
-    private Survey survey() {
-        return new Survey(map, statuses(), List.of());
+    private ClusterView view() {
+        return new ClusterView(map, statuses(), List.of());
     }
 
     private Outliers outliers() {
-        return new Outliers(survey(), new Timing(Settings.defaults().failureTimeout()));
+        return new Outliers(view(), new Timing(Settings.defaults().failureTimeout()));
     }
 
     private Placement placement(boolean atRest) {
-        return new Placement(survey(), known, Settings.defaults(), atRest, catchingUp);
+        return new Placement(view(), known, Settings.defaults(), atRest, catchingUp);
     }
 
     private List<String> destinations() {
@@ -494,7 +494,7 @@ class PlacementTest {
     private int settle(boolean atRest) {
         int changes = 0;
         for (int round = 0; round < 1_000; round++) {
-            Survey before = survey();
+            ClusterView before = view();
             map = new Placement(before, known, Settings.defaults(), atRest, catchingUp)
                     .toMap(before.live().getFirst());
             if (map.saysTheSameAs(before.map()) && map.shards().stream().allMatch(place -> place.movesFrom() == 0)) {

@@ -12,7 +12,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.ManualLoop;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
@@ -39,13 +39,13 @@ class BeatTest {
     @BeforeEach
     void claim() {
         var bucket = new MemoryBucket();
-        var manifest = new Manifest(Snapshot.empty(SHARD));
+        var state = new ShardState(Snapshot.empty(SHARD));
         var claim = new LogObject(SHARD.name(), 1, 1, 0, List.of(new LogRecord.Claim("http://node", "owner")));
         bucket.put(Keys.log(SHARD, 1), claim.encode());
-        manifest.apply(claim);
+        state.apply(claim);
         var env = new Environment(
                 loop, loop, loop, loop, 1, new RetryingStore(holding(bucket), loop), null, null, null, null);
-        log = new ShardLog(manifest, env, new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
+        log = new ShardLog(state, env, new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
         log.onApplied(() -> writtenAtMillis.add(loop.millis));
     }
 

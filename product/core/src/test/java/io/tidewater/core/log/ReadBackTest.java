@@ -12,8 +12,8 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -41,21 +41,21 @@ class ReadBackTest {
 
     private final MemoryBucket bucket = new MemoryBucket();
     private final ObjectStore store = new RetryingStore(withStuckScans(), loop);
-    private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+    private final ShardState state = new ShardState(Snapshot.empty(SHARD));
     private final Environment env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
     private ShardLog log;
 
     @BeforeEach
     void claim() {
-        manifest.apply(putClaim(1, 1, "owner"));
-        log = new ShardLog(manifest, env, new Counters(), Duration.ofDays(1), () -> Duration.ZERO);
+        state.apply(putClaim(1, 1, "owner"));
+        log = new ShardLog(state, env, new Counters(), Duration.ofDays(1), () -> Duration.ZERO);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5})
     void aBarInThePlaceOfItsLastObjectStopsTheOwner(int writes) {
         write(writes);
-        putClaim(manifest.position(), Reconciler.LEAP, "accept-loss");
+        putClaim(state.position(), Reconciler.LEAP, "accept-loss");
 
         assertThatThrownBy(() -> write(1)).hasMessageContaining("no longer owns");
     }
@@ -75,17 +75,17 @@ class ReadBackTest {
 
         write(1);
 
-        assertThat(manifest.position()).isEqualTo(5);
+        assertThat(state.position()).isEqualTo(5);
     }
 
     @Test
     void whatIsFetchedBeforeAWriteSharesIt() {
-        log.beforeEachWrite(() -> log.submit(new LogRecord.Ration(7L), ShardLog.Pace.GATHER));
+        log.beforeEachWrite(() -> log.submit(new LogRecord.Quota(7L), ShardLog.Pace.GATHER));
 
         write(1);
 
-        assertThat(manifest.rationBytes()).isEqualTo(7);
-        assertThat(manifest.position()).isEqualTo(2);
+        assertThat(state.quotaBytes()).isEqualTo(7);
+        assertThat(state.position()).isEqualTo(2);
     }
 
     @Test
@@ -106,7 +106,7 @@ class ReadBackTest {
         write(2);
         trim();
 
-        assertThatThrownBy(() -> await(new Trimmer(env, new Counters()).saveAndTrim(manifest.snapshot())))
+        assertThatThrownBy(() -> await(new Trimmer(env, new Counters()).saveAndTrim(state.snapshot())))
                 .hasMessageContaining("a later owner");
     }
 

@@ -21,7 +21,7 @@ import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
@@ -63,7 +63,7 @@ class TrimmerTest {
 
     @Test
     void aDeposedOwnerStoresNoSnapshotOverARestoredLogThatHasGrownAgain() {
-        var lost = new Manifest(Snapshot.empty(SHARD));
+        var lost = new ShardState(Snapshot.empty(SHARD));
         lost.apply(new LogObject(SHARD.name(), 1, 1, 5, List.of(new LogRecord.Claim("http://a", "before"))));
         var other = new LogObject(SHARD.name(), 1, 1, 9, List.of(new LogRecord.Claim("http://b", "after")));
         bucket.put(Keys.log(SHARD, 1), other.encode());
@@ -83,12 +83,12 @@ class TrimmerTest {
         var table = new TableDefinition(
                         TableName.parse("web.clicks"), "id", 1, List.of(Schema.parse("id long")), List.of())
                 .withRules(TableRules.NONE.withRestoring("s3://vault/"));
-        var manifest = new Manifest(Snapshot.empty(SHARD));
+        var state = new ShardState(Snapshot.empty(SHARD));
         var creation = new LogObject(
                 SHARD.name(), 1, 0, 0, List.of(new LogRecord.Create(table, new BaseTable("v0", null, null, false), 0)));
-        manifest.apply(creation);
+        state.apply(creation);
         bucket.put(Keys.log(SHARD, 1), creation.encode(4));
-        Snapshot snapshot = manifest.snapshot();
+        Snapshot snapshot = state.snapshot();
 
         try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
             var env =

@@ -2,15 +2,16 @@ package io.tidewater.core.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.lease.RowMemory;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.workers.WorkerPoolTest;
+import io.tidewater.protocol.routing.Transport;
 import io.tidewater.store.Due;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;

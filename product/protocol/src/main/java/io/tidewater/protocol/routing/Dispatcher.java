@@ -6,7 +6,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.protocol.frame.Frame;
 import java.time.Duration;
 import java.util.HashMap;
@@ -269,7 +268,7 @@ final class Dispatcher implements Transport.Watcher {
     private void refused(Pending pending, String target, Reply.Failure refusal) {
         report(pending, refusal.toException());
         pending.refusals++;
-        // An heir may be the last to notice a death. The news of it is told once, so its hint must not undo that.
+        // A standby may be the last to notice a death. The news of it is told once, so its hint must not undo that.
         if (refusal.route() != null && !nodes.isGone(refusal.route().address()) && table.learn(refusal.route())) {
             int excess = pending.refusals - HINTS_FOLLOWED_AT_ONCE;
             boolean moves = !Objects.equals(pending.owner, ownerOf(pending));

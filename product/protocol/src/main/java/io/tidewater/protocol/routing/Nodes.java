@@ -2,8 +2,7 @@ package io.tidewater.protocol.routing;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.client.routing.Transport;
-import io.tidewater.client.routing.Transport.Health;
+import io.tidewater.protocol.routing.Transport.Health;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +24,7 @@ final class Nodes {
     private final List<String> seeds;
 
     /** Pays for each dial that is made while another connection is open. A node, which needs every owner, has none. */
-    private final @Nullable Ration dials;
+    private final @Nullable TokenBucket dials;
 
     /** The seeds at which a node of another name has answered: load balancers, or second names. */
     private final Set<String> doors = new LinkedHashSet<>();
@@ -64,7 +63,7 @@ final class Nodes {
 
     private String lastFault = "";
 
-    Nodes(List<String> seeds, @Nullable Ration dials) {
+    Nodes(List<String> seeds, @Nullable TokenBucket dials) {
         if (seeds.isEmpty()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "at least one node's URL is needed");
         }

@@ -3,7 +3,6 @@ package io.tidewater.protocol.routing;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

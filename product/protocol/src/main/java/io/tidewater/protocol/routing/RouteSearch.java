@@ -4,7 +4,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +79,7 @@ final class RouteSearch {
             asked.clear();
             address = Objects.requireNonNull(nodes.choose(Set.of(), scheduler.random()));
         }
-        // Thousands of jobs lose a node in one instant, and those that will be told of its heir need not ask.
+        // Thousands of jobs lose a node in one instant, and those that will be told of its standby need not ask.
         if (rounds > 0 || !nodes.isConnected(address)) {
             ask(address);
         }

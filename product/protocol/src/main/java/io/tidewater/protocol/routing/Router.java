@@ -5,7 +5,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Transport;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,8 +46,8 @@ public final class Router implements Caller, AutoCloseable {
     public Router(List<String> seeds, Transport transport, Scheduler scheduler, RouterOptions options) {
         this.scheduler = scheduler;
         this.options = options;
-        this.nodes =
-                new Nodes(seeds, options.relayed() ? new Ration(3, Duration.ofSeconds(20), scheduler::nanoTime) : null);
+        this.nodes = new Nodes(
+                seeds, options.relayed() ? new TokenBucket(3, Duration.ofSeconds(20), scheduler::nanoTime) : null);
         this.dispatcher = new Dispatcher(transport, scheduler, nodes, options.relayed());
         transport.watch(new Transport.Watcher() {
             @Override

@@ -2,7 +2,6 @@ package io.tidewater.protocol.routing;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.client.routing.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +29,7 @@ final class Shortcuts {
     private final Transport transport;
     private final Scheduler scheduler;
     private final Nodes nodes;
-    private final Ration dials;
+    private final TokenBucket dials;
     private final Map<String, Long> dialledNanos = new HashMap<>();
     private final Map<String, Long> relayedBytes = new HashMap<>();
     private long countedFromNanos;
@@ -47,7 +46,7 @@ final class Shortcuts {
         this.transport = transport;
         this.scheduler = scheduler;
         this.nodes = nodes;
-        this.dials = new Ration(8, Duration.ofSeconds(20), scheduler::nanoTime);
+        this.dials = new TokenBucket(8, Duration.ofSeconds(20), scheduler::nanoTime);
         this.countedFromNanos = scheduler.nanoTime();
     }
 

@@ -2,8 +2,7 @@ package io.tidewater.protocol.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.client.routing.Transport;
-import io.tidewater.client.routing.Transport.Health;
+import io.tidewater.protocol.routing.Transport.Health;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -37,7 +36,7 @@ class NodesTest {
 
     @Test
     void aDialThatIsRefusedIsGivenBackButNotOneThatTheClientDrops() {
-        var nodes = new Nodes(List.of("a", "b", "c"), new Ration(3, Duration.ofSeconds(20), () -> 0));
+        var nodes = new Nodes(List.of("a", "b", "c"), new TokenBucket(3, Duration.ofSeconds(20), () -> 0));
         var random = new Random(1);
         nodes.changed("a", Health.SLOW);
 

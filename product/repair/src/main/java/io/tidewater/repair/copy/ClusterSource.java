@@ -13,8 +13,8 @@ import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.snapshot.SavedTransaction;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ import java.util.function.Function;
 public final class ClusterSource implements Source {
     private static final int MOST_TABLES_IN_A_COHORT = 5_000;
 
-    /** Each mends one step of a chain of jobs. Jobs that feed each other in a circle could go on for ever. */
+    /** Each repairs one step of a chain of jobs. Jobs that feed each other in a circle could go on for ever. */
     private static final int MOST_CATCH_UPS = 10;
 
     /** A table of several tablets, as far as the shards that were read so far show it. */
@@ -101,8 +101,8 @@ public final class ClusterSource implements Source {
     /** Reads every log afresh, and gives the tables that may be waiting for rows from a backup of one with these ids. */
     public CompletableFuture<SortedSet<TableName>> unfinishedRestoresOf(Set<String> ids) {
         var found = new ConcurrentSkipListSet<TableName>();
-        return readEachLog(manifest -> {
-                    for (Tablet tablet : manifest.tablets()) {
+        return readEachLog(state -> {
+                    for (Tablet tablet : state.tablets()) {
                         TableDefinition table = tablet.definition();
                         List<SavedTransaction> runs = tablet.transactions().entries();
                         if (tablet.isHome()
@@ -117,7 +117,7 @@ public final class ClusterSource implements Source {
                 .thenApply(_ -> found);
     }
 
-    private CompletableFuture<Void> readEachLog(Consumer<Manifest> look) {
+    private CompletableFuture<Void> readEachLog(Consumer<ShardState> look) {
         return eachShard(
                 reader.roots(),
                 shard -> reader.follow(shard, _ -> {}, _ -> {}).read().thenApply(states -> {
@@ -174,8 +174,8 @@ public final class ClusterSource implements Source {
         if (unknown.isEmpty()) {
             return Futures.completed(inputs);
         }
-        return readEachLog(manifest -> {
-                    for (Tablet tablet : manifest.tablets()) {
+        return readEachLog(state -> {
+                    for (Tablet tablet : state.tablets()) {
                         TableDefinition table = tablet.definition();
                         if (tablet.isHome()
                                 && !tablet.isDropped()
@@ -217,7 +217,7 @@ public final class ClusterSource implements Source {
                 .thenComposeAsync(
                         manifests -> {
                             manifests.forEach(
-                                    manifest -> sink.keep(manifest.namespaces().values()));
+                                    state -> sink.keep(state.namespaces().values()));
                             return manifests.getFirst().isSplit()
                                     ? Futures.completed(shard.children())
                                     : copy(singleTablesIn(manifests), sink).thenApply(_ -> List.of());
@@ -225,11 +225,11 @@ public final class ClusterSource implements Source {
                         shop.background());
     }
 
-    private List<TableImage> singleTablesIn(List<Manifest> manifests) {
+    private List<TableImage> singleTablesIn(List<ShardState> manifests) {
         var images = new ArrayList<TableImage>();
-        for (Manifest manifest : manifests) {
-            notePacks(manifest, packSizes);
-            for (Tablet tablet : manifest.tablets()) {
+        for (ShardState state : manifests) {
+            notePacks(state, packSizes);
+            for (Tablet tablet : state.tablets()) {
                 TableDefinition table = tablet.definition();
                 if (table.tablets() > 1) {
                     spread.merge(
@@ -245,8 +245,8 @@ public final class ClusterSource implements Source {
         return images;
     }
 
-    static void notePacks(Manifest manifest, Map<String, Integer> sizes) {
-        manifest.holdings().packs().forEach(pack -> sizes.put(pack.key(), pack.sizeBytes()));
+    static void notePacks(ShardState state, Map<String, Integer> sizes) {
+        state.packReferences().packs().forEach(pack -> sizes.put(pack.key(), pack.sizeBytes()));
     }
 
     private List<Map<TableName, Integer>> cohorts(Map<TableName, Spread> tables) {

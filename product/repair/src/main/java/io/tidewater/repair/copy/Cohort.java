@@ -9,8 +9,8 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.shard.state.Home;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.TornRestore;
 import java.time.Duration;
@@ -121,8 +121,8 @@ final class Cohort {
         var seen = new HashMap<TabletRef, Seen>();
         var following = new ArrayList<CompletableFuture<Void>>();
         CompletableFuture<Void> allRead = Futures.pending();
-        BiConsumer<ShardReader.Tail, List<Manifest>> arrived = (tail, manifests) -> {
-            manifests.forEach(manifest -> note(manifest, seen));
+        BiConsumer<ShardReader.Tail, List<ShardState>> arrived = (tail, manifests) -> {
+            manifests.forEach(state -> note(state, seen));
             following.add(keepUp(tail, allRead));
         };
         return readAll(reader.roots(), positions, arrived)
@@ -132,7 +132,9 @@ final class Cohort {
     }
 
     private CompletableFuture<Void> readAll(
-            List<ShardId> shards, NavigableSet<Long> positions, BiConsumer<ShardReader.Tail, List<Manifest>> arrived) {
+            List<ShardId> shards,
+            NavigableSet<Long> positions,
+            BiConsumer<ShardReader.Tail, List<ShardState>> arrived) {
         return shop.loop()
                 .resume(Futures.allOf(shards.stream()
                         .filter(shard ->
@@ -142,7 +144,7 @@ final class Cohort {
     }
 
     private CompletableFuture<Void> read(
-            ShardId shard, NavigableSet<Long> positions, BiConsumer<ShardReader.Tail, List<Manifest>> arrived) {
+            ShardId shard, NavigableSet<Long> positions, BiConsumer<ShardReader.Tail, List<ShardState>> arrived) {
         if (split.contains(shard)) {
             return readAll(shard.children(), positions, arrived);
         }
@@ -168,9 +170,9 @@ final class Cohort {
     }
 
     /** On the replay's thread. Other tables' rows are not kept. */
-    private void watch(Manifest manifest) {
-        manifest.forgetTablesBut(wanted);
-        for (Tablet tablet : manifest.tablets()) {
+    private void watch(ShardState state) {
+        state.forgetTablesBut(wanted);
+        for (Tablet tablet : state.tablets()) {
             if (!tablet.isHome()) {
                 Map<Long, Merge> known = merges.computeIfAbsent(tablet.ref(), _ -> new ConcurrentHashMap<>());
                 tablet.generations().merges().forEach(merge -> known.put(merge.to(), merge));
@@ -178,16 +180,16 @@ final class Cohort {
         }
     }
 
-    private void note(Manifest manifest, Map<TabletRef, Seen> seen) {
-        ClusterSource.notePacks(manifest, packSizes);
-        for (Tablet tablet : manifest.tablets()) {
+    private void note(ShardState state, Map<TabletRef, Seen> seen) {
+        ClusterSource.notePacks(state, packSizes);
+        for (Tablet tablet : state.tablets()) {
             seen.put(
                     placeOf(tablet.ref().table(), tablet.index()),
                     new Seen(
                             tablet.definition(),
                             tablet.isHome() ? tablet.home() : null,
                             TabletImage.of(tablet),
-                            reader.foundShort(manifest.shard())));
+                            reader.foundShort(state.shard())));
         }
     }
 

@@ -39,7 +39,7 @@ public final class Cursors {
         timelines.values().removeIf(kept -> tables.contains(kept.table));
     }
 
-    /** A tablet of a shard that has been mended. */
+    /** A tablet of a shard that has been repaired. */
     public synchronized void add(Tablet tablet) {
         if (tablet.isHome()) {
             add(tablet.ref().table(), tablet.home().base());

@@ -11,7 +11,7 @@ import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.log.Replay;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.ObjectStore;
 import java.time.Instant;
 import java.util.Comparator;
@@ -33,7 +33,7 @@ public final class ShardReader {
     private static final int MOST_STARTS = 100;
 
     /** What is left of a shard whose log may have lost objects, and how far that log is known to have come. */
-    public record Remains(Manifest manifest, long reached, Set<TableName> tablesBeyond) {}
+    public record Remains(ShardState state, long reached, Set<TableName> tablesBeyond) {}
 
     /** Reads a shard that does not replay whole. */
     public interface Salvager {
@@ -44,16 +44,16 @@ public final class ShardReader {
     /** One shard's states, from one reading to the next. One reading at a time. */
     final class Tail {
         private final ShardId shard;
-        private final Replay<Manifest> replay;
-        private final Consumer<Manifest> watcher;
+        private final Replay<ShardState> replay;
+        private final Consumer<ShardState> watcher;
         private final Consumer<Loss> losses;
-        private @Nullable Manifest building;
-        private Replay.@Nullable Result<Manifest> last;
-        private @Nullable List<Manifest> salvaged;
+        private @Nullable ShardState building;
+        private Replay.@Nullable Result<ShardState> last;
+        private @Nullable List<ShardState> salvaged;
         private int starts;
 
         /** @param watcher sees each state, and may forget tablets */
-        Tail(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {
+        Tail(ShardId shard, Consumer<ShardState> watcher, Consumer<Loss> losses) {
             this.shard = shard;
             this.watcher = watcher;
             this.losses = losses;
@@ -65,19 +65,19 @@ public final class ShardReader {
             });
         }
 
-        private Manifest begin(Snapshot snapshot) {
+        private ShardState begin(Snapshot snapshot) {
             countStart();
-            var manifest = new Manifest(snapshot);
-            watcher.accept(manifest);
-            building = manifest;
-            return manifest;
+            var state = new ShardState(snapshot);
+            watcher.accept(state);
+            building = state;
+            return state;
         }
 
         /**
          * A state that holds all that was logged before this call. It may be that of a split. A damaged shard gives
          * what is left of it or of its descendants.
          */
-        CompletableFuture<List<Manifest>> read() {
+        CompletableFuture<List<ShardState>> read() {
             if (salvaged != null) {
                 return Futures.completed(salvaged);
             }
@@ -87,7 +87,7 @@ public final class ShardReader {
         }
 
         /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this goes on for longer. */
-        private CompletableFuture<Replay.Result<Manifest>> outlastTrims(long snapshotBefore) {
+        private CompletableFuture<Replay.Result<ShardState>> outlastTrims(long snapshotBefore) {
             return readToEnd().exceptionallyCompose(failure -> {
                 if (!TidewaterException.from(failure).code().retryable()) {
                     return Futures.failed(failure);
@@ -108,7 +108,7 @@ public final class ShardReader {
         }
 
         /** Rule R4. The log after a state is trimmed only once a snapshot beyond that state is stored. */
-        private CompletableFuture<Replay.Result<Manifest>> readToEnd() {
+        private CompletableFuture<Replay.Result<ShardState>> readToEnd() {
             return (last == null ? replay.load(shard) : replay.resume(shard, Futures.completed(last)))
                     .thenCompose(result -> {
                         last = result;
@@ -118,17 +118,17 @@ public final class ShardReader {
         }
 
         /** A log that has lost its end still replays. */
-        private Manifest requireWhole(Manifest manifest) {
-            if (!manifest.isSplit() && manifest.position() < marks.owedBy(shard)) {
-                throw new TidewaterException(ErrorCode.CORRUPT, shortfall(manifest, marks.owedBy(shard)));
+        private ShardState requireWhole(ShardState state) {
+            if (!state.isSplit() && state.position() < marks.owedBy(shard)) {
+                throw new TidewaterException(ErrorCode.CORRUPT, shortfall(state, marks.owedBy(shard)));
             }
-            if (!manifest.isSplit()) {
-                noteEnd(manifest);
+            if (!state.isSplit()) {
+                noteEnd(state);
             }
-            return manifest;
+            return state;
         }
 
-        private CompletableFuture<List<Manifest>> salvage(Throwable failure) {
+        private CompletableFuture<List<ShardState>> salvage(Throwable failure) {
             TidewaterException cause = TidewaterException.from(failure);
             if (cause.code() != ErrorCode.CORRUPT) {
                 throw cause;
@@ -136,12 +136,12 @@ public final class ShardReader {
             last = null;
             return salvager.salvage(shard, cause).thenApply(shards -> {
                 shards.stream()
-                        .filter(left -> left.manifest.position() < left.reached)
+                        .filter(left -> left.state.position() < left.reached)
                         .forEach(left -> {
-                            shortLogs.add(left.manifest.shard().name());
+                            shortLogs.add(left.state.shard().name());
                             losses.accept(lossOf(left));
                         });
-                salvaged = shards.stream().map(Remains::manifest).toList();
+                salvaged = shards.stream().map(Remains::state).toList();
                 salvaged.forEach(ShardReader.this::noteEnd);
                 salvaged.forEach(watcher);
                 return salvaged;
@@ -193,12 +193,12 @@ public final class ShardReader {
     }
 
     /** Positions and origins carry on through a split. */
-    private void noteEnd(Manifest manifest) {
-        String shard = manifest.shard().name();
+    private void noteEnd(ShardState state) {
+        String shard = state.shard().name();
         for (LogEnd then : passed) {
             boolean undone = shard.startsWith(then.shard())
-                    ? manifest.position() < then.position()
-                            || (then.origin() != null && !manifest.descendsFrom(then.origin()))
+                    ? state.position() < then.position()
+                            || (then.origin() != null && !state.descendsFrom(then.origin()))
                     : then.shard().startsWith(shard);
             if (undone) {
                 throw new TidewaterException(
@@ -208,39 +208,39 @@ public final class ShardReader {
                                 + ". Restore the backup to have its rows again, or back up to another prefix");
             }
             // Positions that came after the backup can take older rows with them.
-            if (shard.startsWith(then.shard()) && manifest.wasMendedAfter(then.position())) {
+            if (shard.startsWith(then.shard()) && state.wasRepairedAfter(then.position())) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST,
                         "the cluster has accepted a loss since the last backup, which may hold the only copy of the lost rows,"
                                 + " and stays as it was. Back up to a new prefix from now on");
             }
         }
-        var end = new LogEnd(shard, manifest.position(), manifest.origin());
+        var end = new LogEnd(shard, state.position(), state.origin());
         firstEnds.putIfAbsent(shard, end);
         ends.merge(shard, end, BinaryOperator.maxBy(Comparator.comparingLong(LogEnd::position)));
     }
 
-    Tail follow(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {
+    Tail follow(ShardId shard, Consumer<ShardState> watcher, Consumer<Loss> losses) {
         return new Tail(shard, watcher, losses);
     }
 
     private static Loss lossOf(Remains left) {
         var tables = new TreeSet<>(left.tablesBeyond);
-        left.manifest.tablets().stream()
+        left.state.tablets().stream()
                 .filter(tablet -> !tablet.isDropped())
                 .forEach(tablet -> tables.add(tablet.ref().table()));
-        long keptMillis = left.manifest.writtenAtMillis();
+        long keptMillis = left.state.writtenAtMillis();
         return new Loss(
                 List.copyOf(tables),
-                shortfall(left.manifest, left.reached) + ". "
+                shortfall(left.state, left.reached) + ". "
                         + (keptMillis == 0
                                 ? "Nothing is left of it, so the tables that it held are gone, and cannot all be named"
                                 : "What it was sent after " + Instant.ofEpochMilli(keptMillis)
                                         + " is gone, new tables too, and its streams resume from before that"));
     }
 
-    private static String shortfall(Manifest manifest, long reached) {
-        return "the log of shard " + manifest.shard() + " ends at position " + manifest.position()
-                + ", but had reached " + reached;
+    private static String shortfall(ShardState state, long reached) {
+        return "the log of shard " + state.shard() + " ends at position " + state.position() + ", but had reached "
+                + reached;
     }
 }

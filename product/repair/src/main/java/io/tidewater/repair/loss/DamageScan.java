@@ -7,14 +7,14 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
-import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.RepairFences;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,7 +81,7 @@ final class DamageScan {
     /** Every log that an owner could still write to. */
     Stream<DamagedLog> open() {
         return Stream.concat(unclosed.stream(), unsplit.stream())
-                .filter(left -> !left.isBarred() || !left.plugs().isEmpty());
+                .filter(left -> !left.isFenced() || !left.plugs().isEmpty());
     }
 
     /** The snapshots that count as lost although something has their key. */
@@ -99,22 +99,22 @@ final class DamageScan {
     }
 
     private void descend(ShardId shard, Start start) {
-        // A split that is known stands even if nothing is left of it, unless the shard has been mended without it.
+        // A split that is known stands even if nothing is left of it, unless the shard has been repaired without it.
         boolean hasChildren = shard.children().stream()
                 .anyMatch(child -> highWater.reached(child) > 0
                         || !await(store.list(Keys.SHARDS + child.name(), "", 1)).isEmpty());
         DamagedLog left = read(shard, start, hasChildren ? 0 : highWater.owedBy(shard));
-        if (hasChildren && hasOutlivedChildren(left.manifest())) {
+        if (hasChildren && hasOutlivedChildren(left.state())) {
             hasChildren = false;
             left = read(shard, start, highWater.owedBy(shard));
         }
-        Manifest manifest = left.manifest();
+        ShardState shardState = left.state();
         all.add(left);
-        if (!manifest.isSplit() && !hasChildren) {
+        if (!shardState.isSplit() && !hasChildren) {
             unsplit.add(left);
             return;
         }
-        if (!manifest.isSplit()) {
+        if (!shardState.isSplit()) {
             long end = Math.max(
                     left.reached(),
                     left.beyond().isEmpty() ? 0 : left.beyond().getLast().position());
@@ -122,17 +122,17 @@ final class DamageScan {
             closings.add(Snapshot.marker(new InheritedPacks(shard, end, left.ownFences(), left.chain(), List.of())));
             unclosed.add(left);
         }
-        Snapshot last = manifest.snapshot();
-        boolean closed = last.split() && !last.canBequeath();
+        Snapshot last = shardState.snapshot();
+        boolean closed = last.split() && !last.canPassOn();
         for (ShardId child : shard.children()) {
-            descend(child, new Start(closed ? Snapshot.empty(child) : last.childState(child), last.canBequeath()));
+            descend(child, new Start(closed ? Snapshot.empty(child) : last.childState(child), last.canPassOn()));
         }
     }
 
     /** A node that was paused through an accepted loss leaves traces of the children that it knew, all from before the leap. */
-    private boolean hasOutlivedChildren(Manifest parent) {
+    private boolean hasOutlivedChildren(ShardState parent) {
         return !parent.isSplit()
-                && Reconciler.wasMended(parent)
+                && Reconciler.wasRepaired(parent)
                 && parent.shard().children().stream()
                         .flatMap(child -> Stream.concat(
                                 Stream.of(highWater.reached(child)),
@@ -182,8 +182,8 @@ final class DamageScan {
 
     /** @param marked the highest position that a marker names */
     private DamagedLog follow(Start start, long witnessed, long marked) {
-        var manifest = new Manifest(start.state());
-        ShardId shard = manifest.shard();
+        var shardState = new ShardState(start.state());
+        ShardId shard = shardState.shard();
         List<String> stored = listEverywhere(shard, LogFolder::log);
         var beyond = new ArrayList<LogObject>();
         var damaged = new ConcurrentSkipListSet<String>();
@@ -192,40 +192,40 @@ final class DamageScan {
                 .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, key -> fetch(key, damaged)))
                 .flatMap(Optional::stream)
                 .forEachOrdered(object -> {
-                    if (start.whole() && manifest.isContinuedBy(object) && !Bars.isBar(object)) {
-                        manifest.apply(object);
+                    if (start.whole() && shardState.isContinuedBy(object) && !RepairFences.isFence(object)) {
+                        shardState.apply(object);
                     } else {
                         beyond.add(object);
                     }
                 });
         // Fails if the log goes on in a bucket whose record is lost, where nothing has been listed.
-        store.locationOf(manifest.folder().log());
+        store.locationOf(shardState.folder().log());
         beyond.forEach(object -> store.locationOf(object.placeAfter().keyIn(shard.name())));
 
-        long lastEpoch = Math.max(manifest.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
-        boolean lacksEnd = !start.whole() || manifest.lacksRows() || lastEpoch > manifest.epoch();
-        long reached = Math.max(witnessed, manifest.position() + (lacksEnd ? 1 : 0));
+        long lastEpoch = Math.max(shardState.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
+        boolean lacksEnd = !start.whole() || shardState.lacksRows() || lastEpoch > shardState.epoch();
+        long reached = Math.max(witnessed, shardState.position() + (lacksEnd ? 1 : 0));
         reached = damaged.stream().mapToLong(Keys::numberIn).reduce(reached, Math::max);
-        // Once there is a bar, that shows as much, and the markers may be those of a repair that was cut short.
-        reached = Math.max(reached, beyond.stream().anyMatch(Bars::isBar) ? 0 : marked);
+        // Once there is a fence, that shows as much, and the markers may be those of a repair that was cut short.
+        reached = Math.max(reached, beyond.stream().anyMatch(RepairFences::isFence) ? 0 : marked);
         Set<String> present = Set.copyOf(stored);
-        var fences = new ArrayList<>(manifest.chain().kept(manifest.fences()));
+        var fences = new ArrayList<>(shardState.chain().kept(shardState.fences()));
         fences.removeIf(place -> !present.contains(place.keyIn(shard.name())));
         damaged.forEach(key -> fences.add(LogPlace.of(key)));
         for (LogObject object : beyond) {
-            reached = Math.max(reached, Math.min(object.vouchesFor(), DamagedLog.extentOf(object, manifest)));
+            reached = Math.max(reached, Math.min(object.vouchesFor(), DamagedLog.extentOf(object, shardState)));
             lastEpoch = Math.max(lastEpoch, object.epoch());
             if (object.records().stream().anyMatch(LogRecord.Fence.class::isInstance)) {
                 fences.add(object.place());
             }
         }
-        if (reached > manifest.position()) {
+        if (reached > shardState.position()) {
             // Beyond a true hole, even a write that was sent early may have counted.
             reached = beyond.stream()
-                    .mapToLong(object -> DamagedLog.extentOf(object, manifest))
+                    .mapToLong(object -> DamagedLog.extentOf(object, shardState))
                     .reduce(reached, Math::max);
         }
-        return new DamagedLog(manifest, reached, marked, beyond, List.copyOf(damaged), fences, lastEpoch);
+        return new DamagedLog(shardState, reached, marked, beyond, List.copyOf(damaged), fences, lastEpoch);
     }
 
     private Optional<LogObject> fetch(String key, Set<String> damaged) {

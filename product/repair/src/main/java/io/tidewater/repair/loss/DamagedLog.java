@@ -7,11 +7,11 @@ import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
-import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.format.record.RepairFences;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ShardState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * What is left of one shard's history.
  *
- * @param manifest its last whole state
+ * @param state its last whole state
  * @param reached how far its log is known to have come
  * @param marked the highest position that a marker names
  * @param beyond the stored objects that no replay gets to, in order of position, from every segment
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * @param lastEpoch the highest that anything stored shows
  */
 record DamagedLog(
-        Manifest manifest,
+        ShardState state,
         long reached,
         long marked,
         List<LogObject> beyond,
@@ -39,20 +39,20 @@ record DamagedLog(
     private static final LogRecord.Claim STAND_IN = new LogRecord.Claim("accept-loss", "stand-in");
 
     ShardId shard() {
-        return manifest.shard();
+        return state.shard();
     }
 
     /** The same, given that this snapshot is damaged. It shows how far the log had come, and nothing else. */
     DamagedLog withoutSnapshot(String key) {
         long position = Keys.numberIn(key);
-        if (manifest.position() >= position) {
+        if (state.position() >= position) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
                     "object " + key
                             + " is damaged, but all that it stands for is still there. Delete it, and nothing is lost");
         }
         return new DamagedLog(
-                manifest,
+                state,
                 Math.max(reached, position),
                 marked,
                 beyond,
@@ -62,31 +62,31 @@ record DamagedLog(
     }
 
     boolean isShort() {
-        return manifest.position() < reached;
+        return state.position() < reached;
     }
 
     /**
      * A claim at the log's next position, with an epoch that does not follow. It deposes the owner like any other, but no
      * replay gets past it, so nobody can claim the shard until a snapshot covers it.
      */
-    LogObject bar(long nowMillis) {
+    LogObject fence(long nowMillis) {
         return new LogObject(
                 shard().name(),
-                manifest.chain().placeOf(reached + 1),
+                state.chain().placeOf(reached + 1),
                 lastEpoch + Reconciler.LEAP,
                 nowMillis,
-                List.of(Bars.AFTER_A_LOSS));
+                List.of(RepairFences.AFTER_A_LOSS));
     }
 
     /** Rule R3: a deposed owner could write where a fence has gone. No replay follows an epoch of 0. */
     Stream<LogObject> standIns(boolean ofStoredFences) {
-        return manifest.chain().kept(manifest.fences()).stream()
+        return state.chain().kept(state.fences()).stream()
                 .filter(place -> fences.contains(place) == ofStoredFences)
                 .map(this::standIn);
     }
 
     /**
-     * A stand-in for the first position of each gap below the bar, and for the end of each segment that the loss has cut off. An
+     * A stand-in for the first position of each gap below the fence, and for the end of each segment that the loss has cut off. An
      * owner that stopped just before one finds its own last objects whole, and would take the position and acknowledge. It may
      * never have met a lost link there, or be the last owner of a log that only seemed short.
      */
@@ -94,14 +94,15 @@ record DamagedLog(
         if (!isShort()) {
             return List.of();
         }
-        var open = new LinkedHashSet<>(List.of(manifest.chain().placeOf(manifest.position() + 1)));
+        var open = new LinkedHashSet<>(List.of(state.chain().placeOf(state.position() + 1)));
         beyond.stream()
-                .filter(object -> !Bars.isBar(object) && !object.records().contains(STAND_IN))
+                .filter(object ->
+                        !RepairFences.isFence(object) && !object.records().contains(STAND_IN))
                 .forEach(object -> open.add(object.placeAfter()));
         damagedLog().forEach(place -> open.add(place.next()));
         beyond.forEach(object -> open.remove(object.place()));
         damagedLog().forEach(open::remove);
-        open.remove(manifest.chain().placeOf(reached + 1));
+        open.remove(state.chain().placeOf(reached + 1));
         return open.stream().map(this::standIn).toList();
     }
 
@@ -119,10 +120,10 @@ record DamagedLog(
     }
 
     /** The last position that an owner may have counted, as far as this object beyond the manifest tells. */
-    static long extentOf(LogObject object, Manifest manifest) {
-        boolean endsItsSegment = Bars.isBar(object)
+    static long extentOf(LogObject object, ShardState state) {
+        boolean endsItsSegment = RepairFences.isFence(object)
                 || (object.records().contains(STAND_IN)
-                        && !object.place().segment().equals(manifest.chain().last()));
+                        && !object.place().segment().equals(state.chain().last()));
         return object.position() - (endsItsSegment ? 1 : 0);
     }
 
@@ -139,21 +140,22 @@ record DamagedLog(
     /** Its chain, with all the other fences as stops. */
     Chain chain() {
         return new Chain(
-                manifest.chain().starts(),
+                state.chain().starts(),
                 fences.stream().filter(place -> !isOnChain(place)).distinct().toList());
     }
 
     private boolean isOnChain(LogPlace place) {
-        return manifest.chain().placeOf(place.position()).equals(place);
+        return state.chain().placeOf(place.position()).equals(place);
     }
 
-    boolean isBarred() {
-        return storedBar().isPresent();
+    boolean isFenced() {
+        return storedFence().isPresent();
     }
 
-    Optional<LogObject> storedBar() {
+    Optional<LogObject> storedFence() {
         return beyond.stream()
-                .filter(object -> Bars.isBar(object) && object.position() > reached && isOnChain(object.place()))
+                .filter(object ->
+                        RepairFences.isFence(object) && object.position() > reached && isOnChain(object.place()))
                 .findFirst();
     }
 

@@ -29,7 +29,7 @@ public final class DamagedShards {
                 .unsplit().stream()
                         .filter(left -> shard.contains(left.shard().start()))
                         .map(left -> new ShardReader.Remains(
-                                left.manifest(),
+                                left.state(),
                                 left.reached(),
                                 left.tablesBeyond().collect(Collectors.toSet())))
                         .toList();

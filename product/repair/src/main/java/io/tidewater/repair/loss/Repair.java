@@ -54,7 +54,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the shards whose logs have lost objects, and lets them carry on from what is left. It bars every log, works out
+ * Finds the shards whose logs have lost objects, and lets them carry on from what is left. It fences every log, works out
  * every new state, copies what it gives up, and only then stores the states. Its methods block.
  */
 public final class Repair {
@@ -131,8 +131,8 @@ public final class Repair {
 
     /** Changes nothing. */
     public Plan plan() {
-        DamageScan remains = read();
-        List<DamagedLog> shards = remains.unsplit();
+        DamageScan damage = read();
+        List<DamagedLog> shards = damage.unsplit();
         List<Loss> losses = lossesIn(shards);
         List<DamagedLog> cut = shards.stream().filter(DamagedLog::isShort).toList();
         var review = new TrashReview(store, shards, nowMillis);
@@ -143,20 +143,21 @@ public final class Repair {
                         || tablet.transactions().entries().stream().anyMatch(SavedTransaction::stopped))
                 .map(tablet -> tablet.ref().table())
                 .collect(Collectors.toCollection(TreeSet::new));
-        if (shards.stream().noneMatch(DamagedLog::isBarred)) {
+        if (shards.stream().noneMatch(DamagedLog::isFenced)) {
             stopped.clear();
         }
-        Reconciler mending = mend(shards);
+        Reconciler reconciler = repair(shards);
         tables.addAll(tablesIn(cut.stream()));
-        Stream.of(mending.vanished(), mending.holed(), mending.ahead(), stopped).forEach(tables::addAll);
+        Stream.of(reconciler.vanished(), reconciler.holed(), reconciler.ahead(), stopped)
+                .forEach(tables::addAll);
         cut.stream().flatMap(DamagedLog::tablesBeyond).forEach(tables::add);
         var vanished = new TreeSet<>(tables);
         vanished.removeAll(tablesIn(shards.stream()));
-        vanished.addAll(mending.vanished());
-        var holed = new TreeSet<>(mending.holed());
-        var ahead = new TreeSet<>(mending.ahead());
-        var retentions = new TreeMap<>(mending.retentions());
-        var defaultRetentions = new TreeMap<>(mending.defaultRetentions());
+        vanished.addAll(reconciler.vanished());
+        var holed = new TreeSet<>(reconciler.holed());
+        var ahead = new TreeSet<>(reconciler.ahead());
+        var retentions = new TreeMap<>(reconciler.retentions());
+        var defaultRetentions = new TreeMap<>(reconciler.defaultRetentions());
         List<UnfinishedRuns.Report> earlier = unfinishedRuns.fetch();
         for (UnfinishedRuns.Report report : earlier) {
             tables.addAll(report.tables());
@@ -172,9 +173,9 @@ public final class Repair {
         }
         return new Plan(
                 losses,
-                remains.closings().stream().map(last -> last.shard().name()).toList(),
+                damage.closings().stream().map(last -> last.shard().name()).toList(),
                 unfinished(shards),
-                Stream.concat(remains.standIns().stream(), remains.fetchStandInsForDamaged().stream())
+                Stream.concat(damage.standIns().stream(), damage.fetchStandInsForDamaged().stream())
                         .map(LogObject::key)
                         .toList(),
                 tables,
@@ -196,22 +197,22 @@ public final class Repair {
             found.standIns().forEach(this::store);
             found.fetchStandInsForDamaged().forEach(this::replace);
         }
-        DamageScan remains;
+        DamageScan damage;
         if (!plan.losses().isEmpty() || !plan.barred().isEmpty()) {
-            remains = barEveryLog();
-            carryOn(remains, plan);
+            damage = fenceEveryLog();
+            carryOn(damage, plan);
         } else {
-            remains = read();
-            requireNoMoreThan(plan, remains.unsplit());
+            damage = read();
+            requireNoMoreThan(plan, damage.unsplit());
         }
         // Last, since a child without a snapshot of its own starts from what is left of its parent.
-        for (Snapshot closing : remains.closings()) {
+        for (Snapshot closing : damage.closings()) {
             copyAside(historyOf(closing.shard()).toList());
             save(closing);
         }
         // They have been copied aside, and snapshots cover their positions.
-        await(store.delete(remains.damagedSnapshots()));
-        remains.replacements().forEach(this::replace);
+        await(store.delete(damage.damagedSnapshots()));
+        damage.replacements().forEach(this::replace);
         unfinishedRuns.clear();
     }
 
@@ -225,17 +226,17 @@ public final class Repair {
      */
     private List<String> unfinished(List<DamagedLog> shards) {
         long newest = shards.stream()
-                .mapToLong(left -> left.manifest().incarnation())
+                .mapToLong(left -> left.state().incarnation())
                 .max()
                 .orElseThrow();
         return shards.stream()
-                .filter(left -> left.isBarred() || left.manifest().incarnation() != newest || isOver(left))
+                .filter(left -> left.isFenced() || left.state().incarnation() != newest || isOver(left))
                 .map(left -> left.shard().name())
                 .toList();
     }
 
     private boolean isOver(DamagedLog left) {
-        return endsOf(left.shard(), left.manifest().incarnation())
+        return endsOf(left.shard(), left.state().incarnation())
                 .anyMatch(key -> await(store.find(key)).isPresent());
     }
 
@@ -243,10 +244,10 @@ public final class Repair {
         return IntStream.range(0, store.buckets().known()).mapToObj(bucket -> Keys.ended(bucket, shard, incarnation));
     }
 
-    /** Stops the owners that no bar can: those beyond all that is left of their logs. Any shard may have had any incarnation. */
+    /** Stops the owners that no fence can: those beyond all that is left of their logs. Any shard may have had any incarnation. */
     private void endIncarnationsOf(List<DamagedLog> shards) {
         await(Futures.all(shards.stream()
-                .map(left -> left.manifest().incarnation())
+                .map(left -> left.state().incarnation())
                 .distinct()
                 .flatMap(incarnation -> roots.stream().flatMap(root -> endsOf(root, incarnation)))
                 .map(key -> store.upload(key, new byte[0]))
@@ -272,8 +273,8 @@ public final class Repair {
     /** It takes over its ancestors' notes, since those go with a loss in any of their descendants. */
     private CompletableFuture<List<String>> notesThatItIsWhole(DamagedLog left) {
         ShardId shard = left.shard();
-        String own = Keys.foundWhole(shard, left.manifest().incarnation())
-                + left.manifest().position();
+        String own = Keys.foundWhole(shard, left.state().incarnation())
+                + left.state().position();
         return store.list(Keys.foundWholeIn(shard))
                 .thenApply(keys -> Stream.concat(
                                 Stream.of(own), keys.stream().flatMap(key -> Keys.inheritedNote(key, shard).stream()))
@@ -288,8 +289,8 @@ public final class Repair {
     }
 
     private DamageScan read() {
-        var remains = new DamageScan(store, roots, highWater, uploadEpochs);
-        return heedOtherShards(remains.unsplit()) ? new DamageScan(store, roots, highWater, uploadEpochs) : remains;
+        var damage = new DamageScan(store, roots, highWater, uploadEpochs);
+        return heedOtherShards(damage.unsplit()) ? new DamageScan(store, roots, highWater, uploadEpochs) : damage;
     }
 
     /**
@@ -297,27 +298,27 @@ public final class Repair {
      * next reading shows whether it has lost that, or has only grown since.
      */
     private boolean heedOtherShards(List<DamagedLog> shards) {
-        Set<ShardId> behind = Reconciler.behindOthers(
-                shards.stream().map(DamagedLog::manifest).toList());
+        Set<ShardId> behind =
+                Reconciler.behindOthers(shards.stream().map(DamagedLog::state).toList());
         List<DamagedLog> cut = shards.stream()
-                .filter(left -> behind.contains(left.shard()) && !left.isShort() && !left.isBarred())
+                .filter(left -> behind.contains(left.shard()) && !left.isShort() && !left.isFenced())
                 .toList();
-        cut.forEach(left -> highWater.saw(left.shard().name(), left.manifest().position() + 1));
+        cut.forEach(left -> highWater.saw(left.shard().name(), left.state().position() + 1));
         return !cut.isEmpty();
     }
 
-    /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */
-    private DamageScan barEveryLog() {
+    /** Ends with a reading in which every log is fenced, so no node can have written since, however long it was paused. */
+    private DamageScan fenceEveryLog() {
         while (true) {
-            DamageScan remains = read();
-            List<DamagedLog> open = remains.open().toList();
+            DamageScan damage = read();
+            List<DamagedLog> open = damage.open().toList();
             if (open.isEmpty()) {
-                return remains;
+                return damage;
             }
             for (DamagedLog left : open) {
                 // An owner that takes a gap first has changed what is left, and the next reading starts from there.
-                if (left.plugs().stream().allMatch(this::store) && !left.isBarred()) {
-                    bar(left.bar(nowMillis));
+                if (left.plugs().stream().allMatch(this::store) && !left.isFenced()) {
+                    fence(left.fence(nowMillis));
                 }
             }
         }
@@ -329,9 +330,9 @@ public final class Repair {
     }
 
     /** A running owner may take the position first, and then the next one is tried. */
-    private void bar(LogObject bar) {
-        for (LogPlace place = bar.place(); ; place = place.next()) {
-            var object = new LogObject(bar.shard(), place, bar.epoch(), nowMillis, bar.records());
+    private void fence(LogObject fence) {
+        for (LogPlace place = fence.place(); ; place = place.next()) {
+            var object = new LogObject(fence.shard(), place, fence.epoch(), nowMillis, fence.records());
             boolean overtaken = await(store.create(object.key(), object.encode()))
                     .map(rival -> LogObject.decode(object.key(), rival))
                     .filter(rival -> rival.records().stream().noneMatch(LogRecord.Fence.class::isInstance))
@@ -342,17 +343,17 @@ public final class Repair {
         }
     }
 
-    private void carryOn(DamageScan remains, Plan plan) {
-        List<DamagedLog> shards = remains.unsplit();
+    private void carryOn(DamageScan damage, Plan plan) {
+        List<DamagedLog> shards = damage.unsplit();
         requireNoMoreThan(plan, shards);
         var review = new TrashReview(store, shards, nowMillis);
-        Reconciler mending = mend(shards);
-        mending.updateBases((home, former) -> storeVersion(home, former, shards));
-        // The shards that lost go last, so that a later run still finds the reason to mend the others.
+        Reconciler reconciler = repair(shards);
+        reconciler.updateBases((home, former) -> storeVersion(home, former, shards));
+        // The shards that lost go last, so that a later run still finds the reason to repair the others.
         List<Snapshot> states = shards.stream()
                 .sorted(Comparator.comparing(DamagedLog::isShort))
-                .map(left -> mending.stateOf(
-                        left.manifest(),
+                .map(left -> reconciler.stateOf(
+                        left.state(),
                         Math.max(left.reached() + 1, left.marked()),
                         left.lastEpoch(),
                         left.ownFences(),
@@ -371,7 +372,7 @@ public final class Repair {
         noteWholeLogs(shards);
         endIncarnationsOf(shards);
         states.forEach(this::save);
-        shards.forEach(this::barAgain);
+        shards.forEach(this::fenceAgain);
         // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
         // lost part.
         states.forEach(state -> await(highWater.keep(state.shard().name(), state.position())));
@@ -413,11 +414,11 @@ public final class Repair {
     }
 
     /**
-     * A snapshot of the lost part that landed after the last reading may have covered the bar, and let a node claim the old
+     * A snapshot of the lost part that landed after the last reading may have covered the fence, and let a node claim the old
      * log. No node can once the new state is stored, so whatever has is stopped here.
      */
-    private void barAgain(DamagedLog left) {
-        LogObject first = left.storedBar().orElseThrow();
+    private void fenceAgain(DamagedLog left) {
+        LogObject first = left.storedFence().orElseThrow();
         var ends = new LinkedHashMap<Segment, String>();
         foldersOf(left.shard())
                 .flatMap(folder ->
@@ -429,7 +430,7 @@ public final class Repair {
                     .filter(bytes -> !Envelope.isDamaged(bytes))
                     .map(bytes -> LogObject.decode(key, bytes).placeAfter())
                     .orElseGet(() -> LogPlace.of(key).next());
-            bar(new LogObject(first.shard(), next, first.epoch(), nowMillis, first.records()));
+            fence(new LogObject(first.shard(), next, first.epoch(), nowMillis, first.records()));
         }
     }
 
@@ -446,9 +447,9 @@ public final class Repair {
         }
     }
 
-    private Reconciler mend(List<DamagedLog> shards) {
+    private Reconciler repair(List<DamagedLog> shards) {
         return new Reconciler(
-                shards.stream().map(DamagedLog::manifest).toList(),
+                shards.stream().map(DamagedLog::state).toList(),
                 shards.stream()
                         .filter(DamagedLog::isShort)
                         .map(DamagedLog::shard)
@@ -531,7 +532,7 @@ public final class Repair {
     private static List<Loss> lossesIn(List<DamagedLog> shards) {
         return shards.stream()
                 .filter(DamagedLog::isShort)
-                .map(left -> new Loss(left.shard().name(), left.manifest().position(), left.reached()))
+                .map(left -> new Loss(left.shard().name(), left.state().position(), left.reached()))
                 .toList();
     }
 
@@ -540,6 +541,6 @@ public final class Repair {
     }
 
     private static Stream<Tablet> tabletsIn(Stream<DamagedLog> shards) {
-        return shards.flatMap(left -> left.manifest().tablets().stream()).filter(tablet -> !tablet.isDropped());
+        return shards.flatMap(left -> left.state().tablets().stream()).filter(tablet -> !tablet.isDropped());
     }
 }

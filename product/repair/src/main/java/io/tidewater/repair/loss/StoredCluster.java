@@ -14,7 +14,7 @@ import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.Takeover;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
 import io.tidewater.lake.commit.VersionNames;
@@ -30,21 +30,21 @@ public final class StoredCluster {
     private final ObjectStore store;
     private final ShardMap map;
     private final List<ShardId> roots;
-    private final Replay<Manifest> replay;
+    private final Replay<ShardState> replay;
 
     public StoredCluster(ObjectStore store) {
         this.store = store;
         this.map = new ShardMap(await(ClusterFile.open(store)).roots());
         this.roots = map.shards();
-        this.replay = new Replay<>(Manifest::new, store, ForkJoinPool.commonPool(), map.roots());
+        this.replay = new Replay<>(ShardState::new, store, ForkJoinPool.commonPool(), map.roots());
     }
 
     /** Gives the manifest of each unsplit shard in turn, as far as its log goes. */
-    public void forEachManifest(Consumer<Manifest> action) {
+    public void forEachState(Consumer<ShardState> action) {
         for (long position = 0; position < HashSpace.SIZE; ) {
-            Manifest manifest = manifestAt(position);
-            action.accept(manifest);
-            position = manifest.shard().end();
+            ShardState state = manifestAt(position);
+            action.accept(state);
+            position = state.shard().end();
         }
     }
 
@@ -63,10 +63,10 @@ public final class StoredCluster {
                 position < HashSpace.SIZE;
                 position = map.shardAt(position).end()) {
             try {
-                Manifest manifest = wholeManifestAt(position, highWater);
-                manifest.tablets().stream()
+                ShardState state = wholeManifestAt(position, highWater);
+                state.tablets().stream()
                         .filter(tablet -> tablet.isHome() && !tablet.isDropped())
-                        .map(views(manifest)::table)
+                        .map(views(state)::table)
                         .forEach(tables::add);
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.CORRUPT) {
@@ -80,31 +80,31 @@ public final class StoredCluster {
     }
 
     public Reply.TabletView tablet(TableName table, int index) {
-        Manifest manifest = wholeManifestAt(HashSpace.positionOf(table, index), LogEvidence.positions(store, roots));
+        ShardState state = wholeManifestAt(HashSpace.positionOf(table, index), LogEvidence.positions(store, roots));
         var ref = new TabletRef(table, null, index);
-        Tablet tablet = manifest.find(ref);
+        Tablet tablet = state.find(ref);
         if (tablet == null) {
-            throw Manifest.noSuchTable(ref).toException();
+            throw ShardState.noSuchTable(ref).toException();
         }
-        return views(manifest).tablet(tablet);
+        return views(state).tablet(tablet);
     }
 
     /** A short log replays to an old version, which would pass for the current one. */
-    private Manifest wholeManifestAt(long position, HighWaterMarks highWater) {
-        Manifest manifest = manifestAt(position);
-        long reached = highWater.owedBy(manifest.shard());
-        if (manifest.position() < reached) {
+    private ShardState wholeManifestAt(long position, HighWaterMarks highWater) {
+        ShardState state = manifestAt(position);
+        long reached = highWater.owedBy(state.shard());
+        if (state.position() < reached) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
-                    "the log in " + manifest.folder().log() + " ends at position " + manifest.position()
+                    "the log in " + state.folder().log() + " ends at position " + state.position()
                             + ", but had reached " + reached + ". " + Takeover.AFTER_A_LOSS);
         }
-        return manifest;
+        return state;
     }
 
-    private Manifest manifestAt(long position) {
+    private ShardState manifestAt(long position) {
         while (true) {
-            Replay.Result<Manifest> result = await(replay.load(map.shardAt(position)));
+            Replay.Result<ShardState> result = await(replay.load(map.shardAt(position)));
             if (result.state().isSplit()) {
                 map.markSplit(result.state().shard());
             } else if (!await(replay.isOvertaken(result))) {
@@ -113,8 +113,7 @@ public final class StoredCluster {
         }
     }
 
-    private Views views(Manifest manifest) {
-        return new Views(
-                manifest, store, manifest::writtenAtMillis, (_, base) -> VersionNames.wasFoundMisleading(base));
+    private Views views(ShardState state) {
+        return new Views(state, store, state::writtenAtMillis, (_, base) -> VersionNames.wasFoundMisleading(base));
     }
 }

@@ -49,13 +49,13 @@ public final class TrashReview {
     private final long nowMillis;
     private final Set<String> inUse = new HashSet<>();
 
-    /** Notes what the shards use, so it comes before they are mended. */
+    /** Notes what the shards use, so it comes before they are repaired. */
     TrashReview(ObjectStore store, List<DamagedLog> shards, long nowMillis) {
         this.store = store;
         this.nowMillis = nowMillis;
         for (DamagedLog left : shards) {
-            left.manifest().holdings().packs().forEach(pack -> inUse.add(pack.key()));
-            left.manifest().tablets().stream()
+            left.state().packReferences().packs().forEach(pack -> inUse.add(pack.key()));
+            left.state().tablets().stream()
                     .filter(tablet -> !tablet.isDropped())
                     .flatMap(TrashReview::usedBy)
                     .forEach(inUse::add);
@@ -138,8 +138,7 @@ public final class TrashReview {
     private static boolean mayBeLater(TrashKey filing, DamagedLog left) {
         String name = left.shard().name();
         return (name.startsWith(filing.shard()) || filing.shard().startsWith(name))
-                && (filing.position() == 0
-                        || filing.position() > left.manifest().position());
+                && (filing.position() == 0 || filing.position() > left.state().position());
     }
 
     private static Stream<String> usedBy(Tablet tablet) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What runs that were cut short had to report. Mending a shard removes the signs by which the next run would find that out. */
+/** What runs that were cut short had to report. Repairing a shard removes the signs by which the next run would find that out. */
 final class UnfinishedRuns {
     private static final String FOLDER = Repair.GIVEN_UP + "unfinished/";
 

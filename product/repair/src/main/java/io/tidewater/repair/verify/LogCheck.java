@@ -17,8 +17,8 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.log.Replay;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -39,21 +39,21 @@ final class LogCheck {
     private final ObjectStore store;
     private final Inventory inventory;
     private final Faults faults;
-    private final Replay<Manifest> replay;
+    private final Replay<ShardState> replay;
     private final HighWaterMarks witness;
     private final Map<String, Long> reportedPositions = new ConcurrentHashMap<>();
-    private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
+    private final Queue<ShardState> manifests = new ConcurrentLinkedQueue<>();
 
     LogCheck(ObjectStore store, int roots, Inventory inventory, Faults faults) {
         this.store = store;
         this.inventory = inventory;
         this.faults = faults;
         this.witness = new HighWaterMarks(store);
-        this.replay = new Replay<>(Manifest::new, store, ForkJoinPool.commonPool(), roots);
+        this.replay = new Replay<>(ShardState::new, store, ForkJoinPool.commonPool(), roots);
     }
 
     /** The manifests of the unsplit shards, but for those that do not replay. */
-    List<Manifest> run(List<ShardId> firstShards) {
+    List<ShardState> run(List<ShardId> firstShards) {
         faults.checkEach(inventory.heartbeats(), OBJECTS_AT_ONCE, this::readHeartbeat);
         faults.checkEach(inventory.under(Keys.TRASH), OBJECTS_AT_ONCE, this::readTrash);
         faults.checkEach(inventory.under(Keys.SHARDS), OBJECTS_AT_ONCE, this::readShardObject);
@@ -108,22 +108,22 @@ final class LogCheck {
     }
 
     private void checkShard(ShardId shard) {
-        Manifest manifest = faults.read(
+        ShardState shardState = faults.read(
                         "shard " + shard, () -> await(replay.load(shard)).state())
                 .orElse(null);
-        if (manifest == null) {
+        if (shardState == null) {
             checkChildren(shard, false);
             return;
         }
-        Snapshot state = manifest.snapshot();
+        Snapshot state = shardState.snapshot();
         faults.checkEach(
                 state.chain().kept(state.fences()), OBJECTS_AT_ONCE, place -> checkFence(place.keyIn(shard.name())));
-        if (manifest.isSplit()) {
-            checkChildren(shard, state.canBequeath());
+        if (shardState.isSplit()) {
+            checkChildren(shard, state.canPassOn());
         } else {
-            checkEnd(manifest);
-            noteGarbage(manifest);
-            manifests.add(manifest);
+            checkEnd(shardState);
+            noteGarbage(shardState);
+            manifests.add(shardState);
         }
     }
 
@@ -158,19 +158,19 @@ final class LogCheck {
     }
 
     /** A log that has lost its newest objects still replays, so other objects must bear witness to its length. */
-    private void checkEnd(Manifest manifest) {
-        ShardId shard = manifest.shard();
+    private void checkEnd(ShardState shardState) {
+        ShardId shard = shardState.shard();
         long reported = Math.max(witness.owedBy(shard), reportedPositions.getOrDefault(shard.name(), 0L));
-        if (reported > manifest.position()) {
+        if (reported > shardState.position()) {
             faults.add(
                     "the log of shard %s ends at position %d, but a heartbeat shows that it reached %d",
-                    shard, manifest.position(), reported);
+                    shard, shardState.position(), reported);
         }
-        if (inventory.lastEpochOf(shard) > manifest.epoch()) {
-            faults.add("the log of shard %s ends in epoch %d, but a later one has uploads", shard, manifest.epoch());
+        if (inventory.lastEpochOf(shard) > shardState.epoch()) {
+            faults.add("the log of shard %s ends in epoch %d, but a later one has uploads", shard, shardState.epoch());
         }
         // A woken node may have stored the snapshot of a child whose split an accepted loss has undone.
-        long undoneBelow = Reconciler.wasMended(manifest) ? manifest.position() : 0;
+        long undoneBelow = Reconciler.wasRepaired(shardState) ? shardState.position() : 0;
         if (shard.children().stream()
                 .flatMap(child -> inventory.under(Keys.snapshotsOf(child)).stream())
                 .anyMatch(key -> Keys.numberIn(key) >= undoneBelow)) {
@@ -178,11 +178,11 @@ final class LogCheck {
         }
     }
 
-    private void noteGarbage(Manifest manifest) {
-        manifest.garbage().packs().forEach(inventory::doom);
-        manifest.garbage().files().forEach(inventory::doom);
-        manifest.estates().forEach(estate -> estate.packs().forEach(inventory::linger));
-        manifest.ledger().epochs().forEach(inventory::disown);
+    private void noteGarbage(ShardState shardState) {
+        shardState.garbage().packs().forEach(inventory::doom);
+        shardState.garbage().files().forEach(inventory::doom);
+        shardState.inheritedPacks().forEach(inherited -> inherited.packs().forEach(inventory::linger));
+        shardState.ledger().epochs().forEach(inventory::disown);
     }
 
     private byte[] fetch(String key) {

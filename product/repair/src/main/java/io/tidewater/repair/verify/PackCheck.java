@@ -8,7 +8,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.BlockCodec;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.merge.PartitionedBlocks;
@@ -44,14 +44,14 @@ final class PackCheck {
         this.faults = faults;
     }
 
-    void run(Manifest manifest) {
+    void run(ShardState state) {
         var tallies = new ArrayList<Tally>();
-        for (Tablet tablet : manifest.tablets()) {
+        for (Tablet tablet : state.tablets()) {
             for (Generation generation : tablet.generations().unmerged()) {
                 tallies.add(begin(tablet, generation));
             }
         }
-        faults.checkEach(manifest.holdings().packs(), PACKS_AT_ONCE, this::count);
+        faults.checkEach(state.packReferences().packs(), PACKS_AT_ONCE, this::count);
         tallies.forEach(this::compare);
     }
 

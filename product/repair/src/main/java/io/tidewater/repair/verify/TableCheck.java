@@ -12,8 +12,8 @@ import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Home;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.audit.Audit;
@@ -39,11 +39,11 @@ final class TableCheck {
     private final ObjectStore objects;
     private final LakeStore store;
     private final IcebergLake lake;
-    private final List<Manifest> manifests;
+    private final List<ShardState> manifests;
     private final Inventory inventory;
     private final Faults faults;
 
-    TableCheck(ObjectStore store, List<Manifest> manifests, Inventory inventory, Faults faults) {
+    TableCheck(ObjectStore store, List<ShardState> manifests, Inventory inventory, Faults faults) {
         this.objects = store;
         this.store = new LakeStore(store);
         this.lake = IcebergLake.forOneReading(store);
@@ -53,9 +53,8 @@ final class TableCheck {
     }
 
     void run() {
-        List<Tablet> tablets = manifests.stream()
-                .flatMap(manifest -> manifest.tablets().stream())
-                .toList();
+        List<Tablet> tablets =
+                manifests.stream().flatMap(state -> state.tablets().stream()).toList();
         faults.checkEach(tablets, TABLES_AT_ONCE, tablet -> {
             if (!tablet.isHome()) {
                 sibling(tablet.definition(), 0, true);
@@ -187,14 +186,14 @@ final class TableCheck {
     /** Nothing, and no further fault, if its shard did not replay. */
     private Optional<Tablet> sibling(TableDefinition table, int index, boolean required) {
         long position = HashSpace.positionOf(table.name(), index);
-        for (Manifest manifest : manifests) {
-            if (manifest.shard().contains(position)) {
-                Tablet tablet = manifest.named(table.name(), index);
+        for (ShardState state : manifests) {
+            if (state.shard().contains(position)) {
+                Tablet tablet = state.named(table.name(), index);
                 if (tablet != null && tablet.definition().id().equals(table.id())) {
                     return Optional.of(tablet);
                 }
                 if (required) {
-                    faults.add("tablet %d of %s is missing from shard %s", index, table.name(), manifest.shard());
+                    faults.add("tablet %d of %s is missing from shard %s", index, table.name(), state.shard());
                 }
             }
         }

@@ -7,8 +7,8 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
@@ -41,12 +41,12 @@ public final class Verifier {
         }
 
         progress.accept("replaying logs");
-        List<Manifest> manifests = new LogCheck(store, roots, inventory, faults).run(firstShards);
+        List<ShardState> manifests = new LogCheck(store, roots, inventory, faults).run(firstShards);
 
-        manifests.forEach(manifest -> manifest.ledger().epochs().forEach(inventory::disown));
+        manifests.forEach(state -> state.ledger().epochs().forEach(inventory::disown));
 
         progress.accept("reading packs");
-        faults.checkEach(manifests, SHARDS_AT_ONCE, manifest -> new PackCheck(store, inventory, faults).run(manifest));
+        faults.checkEach(manifests, SHARDS_AT_ONCE, state -> new PackCheck(store, inventory, faults).run(state));
 
         progress.accept("reading base tables");
         var tables = new TableCheck(store, manifests, inventory, faults);
@@ -59,7 +59,7 @@ public final class Verifier {
                 .anyMatch(folder -> !Set.copyOf(await(store.list(folder))).equals(inventory.under(folder)));
         boolean certain = !faults.mayHideReferences() && !changed;
         List<String> unknown = certain ? inventory.strays() : List.of();
-        boolean mended = manifests.stream().anyMatch(Reconciler::wasMended);
+        boolean repaired = manifests.stream().anyMatch(Reconciler::wasRepaired);
         return new Findings(
                 found.isEmpty(),
                 changed,
@@ -71,7 +71,7 @@ public final class Verifier {
                 tables.unpublishedRows.sum(),
                 inventory.trash(),
                 certain ? inventory.orphans() : List.of(),
-                mended ? List.of() : unknown,
-                mended ? unknown : List.of());
+                repaired ? List.of() : unknown,
+                repaired ? unknown : List.of());
     }
 }

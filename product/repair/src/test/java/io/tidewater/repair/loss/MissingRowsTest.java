@@ -22,7 +22,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.Replay;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -45,7 +45,7 @@ class MissingRowsTest {
     private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
 
     private final ObjectStore store = new RetryingStore(new MemoryBucket("s3://lake/test"), timers);
-    private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+    private final ShardState state = new ShardState(Snapshot.empty(SHARD));
 
     @BeforeEach
     void storeASnapshotBetweenTwoBatches() {
@@ -55,7 +55,7 @@ class MissingRowsTest {
                 new LogRecord.Create(TABLE, new BaseTable("metadata", null, null, false), 0),
                 new LogRecord.Open(TABLET, "job", "writer", 0),
                 append(0, 3));
-        Snapshot snapshot = manifest.snapshot().withoutRows();
+        Snapshot snapshot = state.snapshot().withoutRows();
         Futures.await(store.upload(snapshot.key(), snapshot.encode()));
         log(append(3, 2));
     }
@@ -64,7 +64,7 @@ class MissingRowsTest {
     void withThatRecordAReplayGivesTheOwnersState() {
         log(new LogRecord.Packed("pack", 1, 100, 2, List.of(), List.of(new LogRecord.PackEntry(TABLET, 1, 0, 100))));
 
-        assertThat(replay().snapshot().encode()).isEqualTo(manifest.snapshot().encode());
+        assertThat(replay().snapshot().encode()).isEqualTo(state.snapshot().encode());
     }
 
     @Test
@@ -87,14 +87,14 @@ class MissingRowsTest {
                 });
     }
 
-    private Manifest replay() {
-        return Futures.await(new Replay<>(Manifest::new, store, Runnable::run, 1).load(SHARD))
+    private ShardState replay() {
+        return Futures.await(new Replay<>(ShardState::new, store, Runnable::run, 1).load(SHARD))
                 .state();
     }
 
     private void log(LogRecord... records) {
-        var object = new LogObject(SHARD.name(), manifest.position() + 1, 1, 0, List.of(records));
-        manifest.apply(object);
+        var object = new LogObject(SHARD.name(), state.position() + 1, 1, 0, List.of(records));
+        state.apply(object);
         Futures.await(store.upload(Keys.log(SHARD, object.position()), object.encode()));
     }
 

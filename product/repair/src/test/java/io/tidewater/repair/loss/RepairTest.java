@@ -32,8 +32,8 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.store.MemoryBucket;
@@ -76,8 +76,8 @@ class RepairTest {
 
     private final MemoryBucket bucket = new MemoryBucket("s3://lake/test");
     private final ObjectStore store = new RetryingStore(bucket, timers);
-    private final Manifest home = new Manifest(Snapshot.empty(shardOf(HOME)));
-    private final Manifest away = new Manifest(Snapshot.empty(shardOf(AWAY)));
+    private final ShardState home = new ShardState(Snapshot.empty(shardOf(HOME)));
+    private final ShardState away = new ShardState(Snapshot.empty(shardOf(AWAY)));
     private int appended;
 
     @BeforeEach
@@ -133,13 +133,13 @@ class RepairTest {
 
     @Test
     void aRestoreInPlaceThatTheLastReleaseLeftHalfDoneIsFinished() {
-        var bar = new LogObject(
+        var fence = new LogObject(
                 home.shard().name(),
                 home.position() + 1,
                 Reconciler.LEAP,
                 NOW,
                 List.of(new LogRecord.Claim("accept-loss", "restore")));
-        bucket.put(Keys.log(home.shard(), bar.position()), Envelope.LOG.write(bar, 2));
+        bucket.put(Keys.log(home.shard(), fence.position()), Envelope.LOG.write(fence, 2));
         assertThat(planOf(store).barred()).containsExactly(home.shard().name());
 
         accept(store);
@@ -167,13 +167,13 @@ class RepairTest {
     @Test
     void noNodeCanClaimAShardBetweenItsBarAndItsNewState() {
         loseTheHomesEnd();
-        String bar = Keys.log(away.shard(), away.position() + 1);
+        String fence = Keys.log(away.shard(), away.position() + 1);
         assertThatThrownBy(
-                () -> accept(beforeEachWrite(() -> assertThat(bucket.objects()).doesNotContainKey(bar))));
+                () -> accept(beforeEachWrite(() -> assertThat(bucket.objects()).doesNotContainKey(fence))));
 
         assertThatThrownBy(() -> stored(AWAY)).hasMessageContaining("accept-loss");
-        // An earlier release knows nothing of bars, and stops only at an object that does not follow on.
-        assertThat(away.isContinuedBy(LogObject.decode(bar, bucket.objects().get(bar))))
+        // An earlier release knows nothing of fences, and stops only at an object that does not follow on.
+        assertThat(away.isContinuedBy(LogObject.decode(fence, bucket.objects().get(fence))))
                 .isFalse();
     }
 
@@ -184,9 +184,9 @@ class RepairTest {
         byte[] backup = bucket.objects().get(lost);
         log(home, new LogRecord.Seal(HOME));
         bucket.delete(List.of(lost));
-        var bars = new AtomicInteger();
-        assertThatThrownBy(() ->
-                accept(beforeEachWrite(() -> assertThat(bars.getAndIncrement()).isLessThan(2))));
+        var fences = new AtomicInteger();
+        assertThatThrownBy(() -> accept(
+                beforeEachWrite(() -> assertThat(fences.getAndIncrement()).isLessThan(2))));
         bucket.put(lost, backup);
 
         accept(store);
@@ -245,9 +245,9 @@ class RepairTest {
 
         assertThat(stored(AWAY).generations().retiredThrough()).isOne();
         // Or the published file would be swept as an orphan.
-        new StoredCluster(store).forEachManifest(manifest -> {
-            if (manifest.shard().equals(away.shard())) {
-                assertThat(manifest.ledger().epochs()).isEmpty();
+        new StoredCluster(store).forEachState(shardState -> {
+            if (shardState.shard().equals(away.shard())) {
+                assertThat(shardState.ledger().epochs()).isEmpty();
             }
         });
     }
@@ -303,9 +303,9 @@ class RepairTest {
         accept(store);
 
         assertThat(log(away, new LogRecord.Seal(AWAY))).isFalse();
-        new StoredCluster(store).forEachManifest(manifest -> {
-            if (manifest.shard().equals(away.shard())) {
-                assertThat(manifest.fences()).as("what no trim deletes").contains(claim);
+        new StoredCluster(store).forEachState(shardState -> {
+            if (shardState.shard().equals(away.shard())) {
+                assertThat(shardState.fences()).as("what no trim deletes").contains(claim);
             }
         });
     }
@@ -345,10 +345,10 @@ class RepairTest {
         append();
 
         assertThat(rowsAway()).isEqualTo(1);
-        new StoredCluster(store).forEachManifest(manifest -> {
-            if (manifest.shard().equals(away.shard())) {
-                assertThat(manifest.descendsFrom(keptOrigin)).isTrue();
-                assertThat(manifest.descendsFrom(undoneOrigin)).isFalse();
+        new StoredCluster(store).forEachState(shardState -> {
+            if (shardState.shard().equals(away.shard())) {
+                assertThat(shardState.descendsFrom(keptOrigin)).isTrue();
+                assertThat(shardState.descendsFrom(undoneOrigin)).isFalse();
             }
         });
     }
@@ -397,7 +397,7 @@ class RepairTest {
         accept(store);
 
         var incarnations = new HashSet<Long>();
-        new StoredCluster(store).forEachManifest(manifest -> incarnations.add(manifest.incarnation()));
+        new StoredCluster(store).forEachState(shardState -> incarnations.add(shardState.incarnation()));
         assertThat(incarnations).containsExactly(NOW + 1);
         assertThat(rowsAway()).isEqualTo(1);
     }
@@ -454,7 +454,7 @@ class RepairTest {
         assertThat(outcomes).hasSize(2);
     }
 
-    private void assertOnlyItsEndIsGivenUp(Manifest log) {
+    private void assertOnlyItsEndIsGivenUp(ShardState log) {
         assertThat(planOf(store).losses())
                 .containsExactly(new Repair.Loss(log.shard().name(), log.position(), log.position() + 1));
         accept(store);
@@ -526,7 +526,7 @@ class RepairTest {
         accept(store);
 
         var shards = new ArrayList<ShardId>();
-        new StoredCluster(store).forEachManifest(manifest -> shards.add(manifest.shard()));
+        new StoredCluster(store).forEachState(shardState -> shards.add(shardState.shard()));
         assertThat(shards).containsAll(away.shard().children());
         assertThat(rowsAway()).isEqualTo(1);
         assertThat(bucket.objects()).containsKey(Keys.log(away.shard(), away.position() + 1));
@@ -644,11 +644,11 @@ class RepairTest {
         assertThat(rowsAway()).isEqualTo(1);
     }
 
-    private String saveAndTrim(Manifest manifest) {
-        Snapshot state = manifest.snapshot();
+    private String saveAndTrim(ShardState shardState) {
+        Snapshot state = shardState.snapshot();
         bucket.put(state.key(), state.encode());
-        bucket.delete(LongStream.range(2, manifest.position())
-                .mapToObj(position -> Keys.log(manifest.shard(), position))
+        bucket.delete(LongStream.range(2, shardState.position())
+                .mapToObj(position -> Keys.log(shardState.shard(), position))
                 .toList());
         return state.key();
     }
@@ -700,7 +700,7 @@ class RepairTest {
 
     private Tablet stored(TabletRef ref) {
         var found = new ArrayList<Tablet>();
-        new StoredCluster(store).forEachManifest(manifest -> found.addAll(manifest.tablets()));
+        new StoredCluster(store).forEachState(shardState -> found.addAll(shardState.tablets()));
         return found.stream()
                 .filter(tablet -> tablet.ref().equals(ref))
                 .findAny()
@@ -716,12 +716,12 @@ class RepairTest {
     }
 
     /** As an owner does: the record counts only if its position was free. */
-    private boolean log(Manifest manifest, LogRecord record) {
-        var object = new LogObject(manifest.shard().name(), manifest.position() + 1, 1, 0, List.of(record));
-        boolean stored = await(store.create(Keys.log(manifest.shard(), object.position()), object.encode()))
+    private boolean log(ShardState shardState, LogRecord record) {
+        var object = new LogObject(shardState.shard().name(), shardState.position() + 1, 1, 0, List.of(record));
+        boolean stored = await(store.create(Keys.log(shardState.shard(), object.position()), object.encode()))
                 .isEmpty();
         if (stored) {
-            manifest.apply(object);
+            shardState.apply(object);
         }
         return stored;
     }

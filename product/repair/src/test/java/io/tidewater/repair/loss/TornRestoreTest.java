@@ -29,8 +29,8 @@ import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.lake.IcebergLake;
@@ -83,8 +83,8 @@ class TornRestoreTest {
     @AutoClose
     private final ThreadScheduler loop = new ThreadScheduler("loop", Throwable::printStackTrace);
 
-    private final List<Manifest> manifests =
-            SHARDS.shards().stream().map(Snapshot::empty).map(Manifest::new).toList();
+    private final List<ShardState> manifests =
+            SHARDS.shards().stream().map(Snapshot::empty).map(ShardState::new).toList();
     private final List<LogObject> history = new ArrayList<>();
     private List<Long> beforeTheCommit = List.of();
     private List<Long> atTheEnd = List.of();
@@ -105,7 +105,7 @@ class TornRestoreTest {
         for (long first = 1; first <= positions().getFirst(); first++) {
             for (long second = 1; second <= positions().getLast(); second++) {
                 List<Long> kept = List.of(first, second);
-                List<Tablet> tablets = tabletsIn(mend(cutTo(kept, positions()), remedy));
+                List<Tablet> tablets = tabletsIn(repair(cutTo(kept, positions()), remedy));
                 openAtAWrongOffset(tablets).forEach(index -> wrong.add("tablet " + index + " at " + kept));
             }
         }
@@ -120,7 +120,7 @@ class TornRestoreTest {
 
         MemoryBucket bucket = cutTo(level == 4 ? atTheEnd : positions(), List.of(99L, 99L));
 
-        assertThat(tabletsIn(mend(bucket, remedy))).hasSize(TABLETS).allMatch(TornRestoreTest::isOpen);
+        assertThat(tabletsIn(repair(bucket, remedy))).hasSize(TABLETS).allMatch(TornRestoreTest::isOpen);
     }
 
     @ParameterizedTest
@@ -144,7 +144,7 @@ class TornRestoreTest {
         restoreAndAppend(3);
         log(0, new LogRecord.Forget(ref(0), RestoringTransaction.nameFor(TABLE), 7));
 
-        List<Tablet> tablets = tabletsIn(mend(cutToItsClaim(shard -> !shard.equals(HOME)), Remedy.ACCEPT_LOSS));
+        List<Tablet> tablets = tabletsIn(repair(cutToItsClaim(shard -> !shard.equals(HOME)), Remedy.ACCEPT_LOSS));
 
         assertThat(rowsIn(tablets.getFirst())).isEqualTo(TABLETS);
         assertSoftly(fault -> fault.assertThat(openAtAWrongOffset(tablets)).isEmpty());
@@ -186,7 +186,7 @@ class TornRestoreTest {
         TableDefinition table =
                 marked ? TABLE.revised(TABLE.rules().withRestoring(RestoringTransaction.markOf(TABLE, SOURCE))) : TABLE;
         String run = RestoringTransaction.nameFor(TABLE);
-        manifests.forEach(manifest -> log(manifest, new LogRecord.Claim("http://node", "run")));
+        manifests.forEach(state -> log(state, new LogRecord.Claim("http://node", "run")));
         log(0, new LogRecord.Create(table, BASE, 0));
         install(table);
         log(0, new LogRecord.Hold(ref(0), run, 7, 0));
@@ -231,13 +231,13 @@ class TornRestoreTest {
         log(manifests.get(SHARDS.shards().indexOf(shard)), record);
     }
 
-    private void log(Manifest manifest, LogRecord record) {
-        history.add(new LogObject(manifest.shard().name(), manifest.position() + 1, 1, 0, List.of(record)));
-        assertThat(manifest.apply(history.getLast()).getFirst()).isNotInstanceOf(Outcome.Refused.class);
+    private void log(ShardState state, LogRecord record) {
+        history.add(new LogObject(state.shard().name(), state.position() + 1, 1, 0, List.of(record)));
+        assertThat(state.apply(history.getLast()).getFirst()).isNotInstanceOf(Outcome.Refused.class);
     }
 
     private List<Long> positions() {
-        return manifests.stream().map(Manifest::position).toList();
+        return manifests.stream().map(ShardState::position).toList();
     }
 
     private MemoryBucket cutTo(List<Long> kept, List<Long> reached) {
@@ -255,7 +255,7 @@ class TornRestoreTest {
         return bucket;
     }
 
-    private MemoryBucket mend(MemoryBucket bucket, Remedy remedy) {
+    private MemoryBucket repair(MemoryBucket bucket, Remedy remedy) {
         if (remedy == Remedy.RESTORE) {
             var target = new MemoryBucket("s3://lake/new");
             assertThat(restore(bucket, target).finished()).isTrue();
@@ -305,7 +305,7 @@ class TornRestoreTest {
 
     private List<Tablet> tabletsIn(MemoryBucket bucket) {
         var found = new ArrayList<Tablet>();
-        new StoredCluster(storeOn(bucket)).forEachManifest(manifest -> found.addAll(manifest.tablets()));
+        new StoredCluster(storeOn(bucket)).forEachState(state -> found.addAll(state.tablets()));
         found.sort(Comparator.comparingInt(Tablet::index));
         return found;
     }

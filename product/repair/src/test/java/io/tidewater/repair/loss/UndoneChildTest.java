@@ -13,7 +13,7 @@ import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -47,16 +47,16 @@ class UndoneChildTest {
 
     private final MemoryBucket bucket = new MemoryBucket("s3://lake/test");
     private final ObjectStore store = new RetryingStore(bucket, timers);
-    private final Manifest parent = new Manifest(Snapshot.empty(ROOTS.getLast()));
-    private final Map<String, byte[]> remains = new TreeMap<>();
+    private final ShardState parent = new ShardState(Snapshot.empty(ROOTS.getLast()));
+    private final Map<String, byte[]> damage = new TreeMap<>();
 
     @BeforeEach
     void loseASplit() {
         await(ClusterFile.openOrCreate(store, ClusterFile.fresh(ROOTS.size())));
         log(new LogRecord.Claim("http://node", "run"));
-        remains.putAll(bucket.objects());
+        damage.putAll(bucket.objects());
         log(new LogRecord.Split());
-        remains.put(Keys.mark(parent.shard().name(), parent.position()), new byte[0]);
+        damage.put(Keys.mark(parent.shard().name(), parent.position()), new byte[0]);
     }
 
     @ParameterizedTest
@@ -111,7 +111,7 @@ class UndoneChildTest {
 
     private void putBack() {
         bucket.delete(List.copyOf(bucket.objects().keySet()));
-        remains.forEach(bucket::put);
+        damage.forEach(bucket::put);
     }
 
     private void loseAndAccept(Runnable beforeEachWrite) {
@@ -131,7 +131,7 @@ class UndoneChildTest {
 
     private List<ShardId> shards() {
         var shards = new ArrayList<ShardId>();
-        new StoredCluster(store).forEachManifest(manifest -> shards.add(manifest.shard()));
+        new StoredCluster(store).forEachState(state -> shards.add(state.shard()));
         return shards;
     }
 

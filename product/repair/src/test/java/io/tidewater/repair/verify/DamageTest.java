@@ -17,8 +17,8 @@ import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.repair.loss.StoredCluster;
@@ -51,7 +51,7 @@ class DamageTest {
     private final MemoryBucket bucket = new MemoryBucket("s3://tidewater/sample");
     private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
     private final ObjectStore store = new RetryingStore(bucket, timers);
-    private final List<Manifest> manifests = new ArrayList<>();
+    private final List<ShardState> manifests = new ArrayList<>();
 
     @BeforeEach
     void load() throws IOException {
@@ -60,7 +60,7 @@ class DamageTest {
                 bucket.put(FIXTURE.relativize(file).toString(), Files.readAllBytes(file));
             }
         }
-        new StoredCluster(store).forEachManifest(manifests::add);
+        new StoredCluster(store).forEachState(manifests::add);
     }
 
     @AfterEach
@@ -108,7 +108,7 @@ class DamageTest {
 
     @Test
     void aHoleInALogAndAMissingClaimAreNamed() {
-        Manifest shard = shardOf(TYPES, 0);
+        ShardState shard = shardOf(TYPES, 0);
         List<String> claims = shard.snapshot().fences().stream()
                 .map(position -> Keys.log(shard.shard(), position))
                 .toList();
@@ -141,7 +141,7 @@ class DamageTest {
 
     @Test
     void aLogThatLostItsEndIsBetrayedByAHeartbeatAndByUploads() {
-        Manifest shard = shardOf(TYPES, 0);
+        ShardState shard = shardOf(TYPES, 0);
         String lastClaim = Keys.log(shard.shard(), shard.snapshot().fences().getLast());
         bucket.delete(inUse(key -> key.startsWith(Keys.logOf(shard.shard())) && key.compareTo(lastClaim) >= 0));
 
@@ -151,7 +151,7 @@ class DamageTest {
 
     @Test
     void anObjectUnderAnotherOnesNameIsNamed() {
-        Manifest shard = shardOf(TYPES, 0);
+        ShardState shard = shardOf(TYPES, 0);
         byte[] earlier = bucket.objects().get(Keys.log(shard.shard(), shard.position() - 1));
         assertEachIsNamed(List.of(Keys.log(shard.shard(), shard.position())), _ -> earlier);
     }
@@ -358,17 +358,17 @@ class DamageTest {
                 : key.startsWith(Keys.SHARDS) ? parts[2] : parts[0];
     }
 
-    private Manifest shardOf(String table, int index) {
+    private ShardState shardOf(String table, int index) {
         Tablet tablet = tablet(table, index);
         return manifests.stream()
-                .filter(manifest -> manifest.tablets().contains(tablet))
+                .filter(state -> state.tablets().contains(tablet))
                 .findFirst()
                 .orElseThrow();
     }
 
     private Tablet tablet(String table, int index) {
         return manifests.stream()
-                .flatMap(manifest -> manifest.tablets().stream())
+                .flatMap(state -> state.tablets().stream())
                 .filter(tablet -> tablet.ref().table().toString().equals(table) && tablet.index() == index)
                 .findFirst()
                 .orElseThrow();

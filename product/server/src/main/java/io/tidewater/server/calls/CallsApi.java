@@ -9,7 +9,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.server.calls.StrictReader.Parsed;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;

@@ -8,7 +8,7 @@ import io.tidewater.client.http.LoopScheduler;
 import io.tidewater.core.connection.Relay;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Sessions;
-import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Endpoint;

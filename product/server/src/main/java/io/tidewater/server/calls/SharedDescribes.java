@@ -17,7 +17,7 @@ final class SharedDescribes {
     private final Cache<TableName, TableDefinition> inUse =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
-    /** One that is stuck on its way to a frozen owner must not hold those for its heir. */
+    /** One that is stuck on its way to a frozen owner must not hold those for its standby. */
     private record Key(Call<?> call, Object way) {}
 
     /** Any other call is just sent. Cancelling a shared call's future does not affect the others. */

@@ -13,7 +13,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Answer;

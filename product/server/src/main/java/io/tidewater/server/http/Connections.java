@@ -7,7 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
-import io.tidewater.protocol.routing.Ration;
+import io.tidewater.protocol.routing.TokenBucket;
 import io.tidewater.server.access.Grant;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
@@ -176,7 +176,7 @@ public final class Connections {
         /** Those that may be closed, the one that was used longest ago first. */
         private final SequencedMap<HttpConnection, Candidate> candidates = new LinkedHashMap<>();
 
-        private final Ration turns = new Ration(1, betweenTurns, System::nanoTime);
+        private final TokenBucket turns = new TokenBucket(1, betweenTurns, System::nanoTime);
 
         private record Candidate(BooleanSupplier idle, BooleanSupplier atWork, Runnable close) {}
 

@@ -3,7 +3,7 @@ package io.tidewater.server.http;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;

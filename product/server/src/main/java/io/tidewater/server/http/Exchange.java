@@ -10,7 +10,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Grant;
 import io.vertx.core.Context;
 import io.vertx.core.Future;

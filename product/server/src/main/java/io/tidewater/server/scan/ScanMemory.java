@@ -1,6 +1,6 @@
 package io.tidewater.server.scan;
 
-import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.lake.scan.Allowance;
 import java.time.Duration;
 import java.util.Comparator;

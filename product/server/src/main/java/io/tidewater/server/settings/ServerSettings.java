@@ -2,8 +2,8 @@ package io.tidewater.server.settings;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.runtime.MemoryUse;
-import io.tidewater.core.runtime.NodeMemory;
+import io.tidewater.core.memory.MemoryUse;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import java.io.IOException;
 import java.io.StringReader;

@@ -2,9 +2,9 @@ package io.tidewater.server.tables;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.tidewater.core.runtime.Budget;
-import io.tidewater.core.runtime.MemoryPool;
-import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.memory.Budget;
+import io.tidewater.core.memory.MemoryPool;
+import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.server.calls.SharedLookUps;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

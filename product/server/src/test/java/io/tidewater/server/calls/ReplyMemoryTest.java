@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tidewater.server.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.core.runtime.MemoryPool;
+import io.tidewater.core.memory.MemoryPool;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

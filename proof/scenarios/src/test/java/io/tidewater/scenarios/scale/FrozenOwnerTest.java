@@ -21,7 +21,7 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate.Request;
@@ -112,7 +112,7 @@ class FrozenOwnerTest {
         feed.append(ROWS);
 
         // From the chosen step on, no write of the owner reaches the store until it wakes.
-        Manifest before = manifest();
+        ShardState before = state();
         Member owner = nodeAt(before.claim().address());
         var reached = new AtomicBoolean();
         var heldPosition = new AtomicLong();
@@ -160,7 +160,7 @@ class FrozenOwnerTest {
         }
         feed.append(ROWS);
         awaitCleanUpOf(before);
-        List<Long> published = manifest().named(TABLE, 0).home().published();
+        List<Long> published = state().named(TABLE, 0).home().published();
 
         strangers.forEach(Member::kill);
         List<Write> writesBeforeWaking = rig.gate().writes();
@@ -172,15 +172,14 @@ class FrozenOwnerTest {
         lateAppends.forEach(reply -> assertThat(join(reply)).isInstanceOf(Reply.Failure.class));
         rig.cluster().awaitSettled();
 
-        long claim =
-                manifest().snapshot().fences().get(before.snapshot().fences().size());
+        long claim = state().snapshot().fences().get(before.snapshot().fences().size());
         Map<Boolean, List<Write>> byStaleness = rig.gate().writes().stream()
                 .filter(write -> putsLogObject(write.request(), Keys.logOf(before.shard()))
                         && logObjectIn(write.request()).epoch() == before.epoch())
                 .collect(partitioningBy(write -> logObjectIn(write.request()).position() >= claim));
         Size.report("the woken owner tried %d log writes", byStaleness.get(true).size());
         // A write that was in flight beyond the successor's link may be stored, but is no part of the log.
-        Manifest after = manifest();
+        ShardState after = state();
         assertThat(byStaleness.get(true))
                 .filteredOn(write -> write.request()
                         .path()
@@ -188,7 +187,7 @@ class FrozenOwnerTest {
                 .isNotEmpty()
                 .noneMatch(Write::succeeded);
         assertOnlyRepeats(byStaleness.get(false), writesBeforeWaking);
-        assertThat(manifest().named(TABLE, 0).home().published()).isEqualTo(published);
+        assertThat(state().named(TABLE, 0).home().published()).isEqualTo(published);
         feed.assertEachRowAppearsOnce();
         client.checkpoint(feed.table());
         feed.assertBaseTableHolds(feed.acknowledged());
@@ -208,23 +207,23 @@ class FrozenOwnerTest {
     }
 
     /** Until the old epoch has had its last sweep, the trash is empty, and the log is trimmed past the takeover. */
-    private void awaitCleanUpOf(Manifest old) {
+    private void awaitCleanUpOf(ShardState old) {
         String uploads = Keys.uploadsOf(old.shard(), old.epoch());
         until(
                 "the old epoch is forgotten",
-                () -> manifest().ledger().epochs().stream()
+                () -> state().ledger().epochs().stream()
                         .noneMatch(epoch -> epoch.uploads().equals(uploads)));
         until("the trash is empty", () -> await(rig.store().list(Keys.TRASH)).isEmpty());
-        long claim = manifest().snapshot().fences().getLast();
+        long claim = state().snapshot().fences().getLast();
         until(
                 "the log is trimmed",
-                () -> await(rig.store().find(manifest().keyAt(claim + 1))).isEmpty());
+                () -> await(rig.store().find(state().keyAt(claim + 1))).isEmpty());
     }
 
-    private Manifest manifest() {
-        var homes = new ArrayList<Manifest>();
-        new StoredCluster(rig.store()).forEachManifest(homes::add);
-        homes.removeIf(manifest -> !manifest.shard().contains(HashSpace.positionOf(TABLE, 0)));
+    private ShardState state() {
+        var homes = new ArrayList<ShardState>();
+        new StoredCluster(rig.store()).forEachState(homes::add);
+        homes.removeIf(shardState -> !shardState.shard().contains(HashSpace.positionOf(TABLE, 0)));
         return homes.getFirst();
     }
 

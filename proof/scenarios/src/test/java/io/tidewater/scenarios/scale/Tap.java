@@ -4,7 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.Tidewater;
-import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.routing.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -11,7 +11,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -32,7 +32,7 @@ class FixtureContentsTest {
 
     private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
     private final ObjectStore store = new RetryingStore(new MemoryBucket(Sample.STORE), timers);
-    private final List<Manifest> manifests = new ArrayList<>();
+    private final List<ShardState> manifests = new ArrayList<>();
 
     /** What opening the bucket reads: each shard's newest snapshot, and the records after it. */
     private final List<JsonNode> snapshots = new ArrayList<>();
@@ -42,7 +42,7 @@ class FixtureContentsTest {
     @BeforeEach
     void read() throws IOException {
         FixtureTest.upload(LATEST, store);
-        new StoredCluster(store).forEachManifest(manifests::add);
+        new StoredCluster(store).forEachState(manifests::add);
         for (String key : await(store.list(Keys.SHARDS))) {
             String shard = key.substring(0, key.indexOf('/', Keys.SHARDS.length()));
             String newest = await(store.list(shard + "/snapshots/")).getLast();
@@ -74,13 +74,13 @@ class FixtureContentsTest {
     @Test
     void aStoredReinstallMakesATabletBesideATombstoneWithItsId() throws IOException {
         ShardId shard = ShardId.root(0, 1);
-        var manifest = new Manifest(Snapshot.empty(shard));
+        var state = new ShardState(Snapshot.empty(shard));
 
-        manifest.apply(
+        state.apply(
                 LogObject.decode(Keys.log(shard, 1), Files.readAllBytes(LATEST.resolveSibling("records/reinstall"))));
 
-        assertThat(manifest.hasTombstone("id")).isTrue();
-        assertThat(manifest.tablets()).singleElement().hasToString("web.clicks tablet 1");
+        assertThat(state.hasTombstone("id")).isTrue();
+        assertThat(state.tablets()).singleElement().hasToString("web.clicks tablet 1");
     }
 
     @Test
@@ -105,11 +105,11 @@ class FixtureContentsTest {
         assertThat(manifests)
                 .anyMatch(child ->
                         !await(store.list(Keys.snapshotsOf(child.shard()))).isEmpty()
-                                && child.holdings().packs().stream()
+                                && child.packReferences().packs().stream()
                                         .anyMatch(pack -> !pack.key().startsWith(Keys.uploadsOf(child.shard()))))
                 .anyMatch(child ->
                         await(store.list(Keys.snapshotsOf(child.shard()))).isEmpty()
-                                && child.holdings().unmergedBytes() > 0);
+                                && child.packReferences().unmergedBytes() > 0);
     }
 
     @Test

@@ -128,9 +128,10 @@ final class SampleWriter implements AutoCloseable {
     private void settleASplit() {
         String parent = splitHomeOf(COMPACTED);
         until("the split is settled", () -> {
-            var estates = new ArrayList<InheritedPacks>();
-            new StoredCluster(rig.store()).forEachManifest(manifest -> estates.addAll(manifest.estates()));
-            return estates.stream().noneMatch(estate -> estate.ancestor().name().equals(parent));
+            var inheritedPacks = new ArrayList<InheritedPacks>();
+            new StoredCluster(rig.store()).forEachState(manifest -> inheritedPacks.addAll(manifest.inheritedPacks()));
+            return inheritedPacks.stream()
+                    .noneMatch(inherited -> inherited.ancestor().name().equals(parent));
         });
     }
 

@@ -14,7 +14,7 @@ import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
 import io.tidewater.simulator.lake.Metadata;
@@ -61,7 +61,7 @@ public final class RestoreAuditor {
     /** What a node that started now would find. */
     public CompletableFuture<Map<TableName, Table>> read() {
         int roots = ClusterFile.read(bytesOf(Keys.CLUSTER)).roots();
-        var replay = new Replay<>(Manifest::new, store, Runnable::run, roots);
+        var replay = new Replay<>(ShardState::new, store, Runnable::run, roots);
         return load(replay, new ShardMap(roots).shards())
                 .thenApply(shards -> shards.stream()
                         .flatMap(shard -> shard.tablets().stream())
@@ -72,7 +72,7 @@ public final class RestoreAuditor {
                                 Collectors.collectingAndThen(Collectors.toList(), this::tableOf))));
     }
 
-    private static CompletableFuture<List<Manifest>> load(Replay<Manifest> replay, List<ShardId> shards) {
+    private static CompletableFuture<List<ShardState>> load(Replay<ShardState> replay, List<ShardId> shards) {
         return Futures.all(shards.stream()
                         .map(shard -> replay.load(shard)
                                 .thenCompose(result -> result.state().isSplit()

@@ -107,7 +107,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
         objects.subMap(Keys.SHARDS, Keys.SHARDS + Character.MAX_VALUE).forEach(this::requireLevel);
         mergedThrough.clear();
         history.manifests().stream()
-                .flatMap(manifest -> manifest.tablets().stream())
+                .flatMap(state -> state.tablets().stream())
                 .forEach(tablet -> mergedThrough.put(
                         tablet.definition().id() + "/" + tablet.index(),
                         tablet.generations().mergedThrough()));

@@ -73,7 +73,6 @@ final class Stragglers implements SimulatedStore.Observer {
 
     private boolean hasEnded(String epoch) {
         return history.manifests().stream()
-                .noneMatch(manifest ->
-                        Keys.uploadsOf(manifest.shard(), manifest.epoch()).equals(epoch));
+                .noneMatch(state -> Keys.uploadsOf(state.shard(), state.epoch()).equals(epoch));
     }
 }

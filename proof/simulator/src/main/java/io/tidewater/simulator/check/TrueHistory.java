@@ -13,7 +13,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.StoreRequest;
@@ -49,7 +49,7 @@ public final class TrueHistory {
     record Extension(List<LogRecord> records, List<Outcome> outcomes) {}
 
     private static final class Chronicle {
-        final Manifest manifest;
+        final ShardState shardState;
         final long origin;
 
         /** By key, the first write to land, which is a stray unless the chain comes to it. */
@@ -67,7 +67,7 @@ public final class TrueHistory {
         Host writer;
 
         Chronicle(Snapshot first) {
-            manifest = new Manifest(first);
+            shardState = new ShardState(first);
             origin = first.position();
             states.put(origin, first);
         }
@@ -95,14 +95,14 @@ public final class TrueHistory {
                 .orElse(List.of());
     }
 
-    public List<Manifest> manifests() {
-        return map.shards().stream().map(shard -> chronicleOf(shard).manifest).toList();
+    public List<ShardState> manifests() {
+        return map.shards().stream().map(shard -> chronicleOf(shard).shardState).toList();
     }
 
     /** Those that exist, and are not being dropped. */
     List<TableDefinition> tables() {
         return manifests().stream()
-                .flatMap(manifest -> manifest.tablets().stream())
+                .flatMap(shardState -> shardState.tablets().stream())
                 .filter(tablet -> tablet.isHome() && !tablet.isDropped())
                 .map(Tablet::definition)
                 .toList();
@@ -126,7 +126,7 @@ public final class TrueHistory {
             next.repaired = true;
             next.lastWriteStep.putAll(chronicleOf(shard).lastWriteStep);
             chronicles.put(shard.name(), next);
-            repairedEpochs.put(shard.name(), next.manifest.epoch());
+            repairedEpochs.put(shard.name(), next.shardState.epoch());
         }
     }
 
@@ -137,12 +137,12 @@ public final class TrueHistory {
                 .isPresent();
     }
 
-    public Manifest manifestOf(TableName table, int tablet) {
+    public ShardState manifestOf(TableName table, int tablet) {
         return manifestAt(HashSpace.positionOf(table, tablet));
     }
 
-    public Manifest manifestAt(long hashPosition) {
-        return chronicleOf(map.shardAt(hashPosition)).manifest;
+    public ShardState manifestAt(long hashPosition) {
+        return chronicleOf(map.shardAt(hashPosition)).shardState;
     }
 
     public @Nullable Tablet tablet(TableName table, int tablet) {
@@ -161,16 +161,16 @@ public final class TrueHistory {
     /** Whether, since that step, the process has extended the log that holds this position of the hash space. */
     boolean hasWrittenSince(Host node, long position, long step) {
         return chronicles.values().stream()
-                .anyMatch(chronicle -> chronicle.manifest.shard().contains(position)
+                .anyMatch(chronicle -> chronicle.shardState.shard().contains(position)
                         && chronicle.lastWriteStep.getOrDefault(node, -1L) >= step);
     }
 
     /** Gives each object that this adds to the history to {@code audit}. One that fills a hole may add several. */
     void landed(ShardId shard, StoreRequest request, Consumer<Extension> audit) {
         Chronicle chronicle = chronicleOf(shard);
-        Manifest manifest = chronicle.manifest;
+        ShardState shardState = chronicle.shardState;
         String key = request.key();
-        long before = manifest.position();
+        long before = shardState.position();
         if (chronicle.repaired && Keys.numberIn(key) <= chronicle.origin) {
             world.coverage().count("a write from before an accepted loss landed after it");
         } else if (LogFolder.isMarker(key)) {
@@ -181,22 +181,24 @@ public final class TrueHistory {
             checkSnapshot(chronicle, request);
         } else {
             checkLogObject(chronicle, request);
-            while (!manifest.isSplit() && chronicle.log.containsKey(manifest.keyAt(manifest.position() + 1))) {
-                StoreRequest next = Objects.requireNonNull(chronicle.log.get(manifest.keyAt(manifest.position() + 1)));
+            while (!shardState.isSplit() && chronicle.log.containsKey(shardState.keyAt(shardState.position() + 1))) {
+                StoreRequest next =
+                        Objects.requireNonNull(chronicle.log.get(shardState.keyAt(shardState.position() + 1)));
                 audit.accept(extend(chronicle, LogObject.decode(next.key(), next.bytes()), next));
             }
         }
-        if (manifest.position() == before) {
+        if (shardState.position() == before) {
             checkRecoverable(shard);
         }
     }
 
     private void checkLogObject(Chronicle chronicle, StoreRequest request) {
-        Manifest manifest = chronicle.manifest;
+        ShardState shardState = chronicle.shardState;
         LogObject object = LogObject.decode(request.key(), request.bytes());
         long counted = object.countedWhenSent();
-        if (counted > manifest.position()
-                || !manifest.chain()
+        if (counted > shardState.position()
+                || !shardState
+                        .chain()
                         .placeOf(counted + 1)
                         .segment()
                         .equals(object.place().segment())) {
@@ -206,10 +208,10 @@ public final class TrueHistory {
             world.coverage().count("a write was sent early");
         }
         StoreRequest first = chronicle.log.putIfAbsent(request.key(), request);
-        if (!request.key().equals(manifest.keyAt(object.position()))) {
+        if (!request.key().equals(shardState.keyAt(object.position()))) {
             world.coverage().count("a stray landed beyond a link");
         } else if (first == null) {
-            if (object.position() > manifest.position() + 1) {
+            if (object.position() > shardState.position() + 1) {
                 world.coverage().count("a write landed beyond a hole");
             }
         } else if (Arrays.equals(first.bytes(), request.bytes())) {
@@ -222,18 +224,18 @@ public final class TrueHistory {
     }
 
     private Extension extend(Chronicle chronicle, LogObject object, StoreRequest request) {
-        Manifest manifest = chronicle.manifest;
-        if (!manifest.isContinuedBy(object)) {
+        ShardState shardState = chronicle.shardState;
+        if (!shardState.isContinuedBy(object)) {
             throw Promise.AcknowledgedRowsAppearOnce.broken(request + ", of epoch " + object.epoch()
-                    + ", cannot follow position " + manifest.position() + ", of epoch " + manifest.epoch());
+                    + ", cannot follow position " + shardState.position() + ", of epoch " + shardState.epoch());
         }
-        if (manifest.isMovedBy(object)) {
+        if (shardState.isMovedBy(object)) {
             world.coverage().count("a log moved to another bucket");
         }
-        if (object.holdsClaim() && !manifest.isMovedBy(object)) {
+        if (object.holdsClaim() && !shardState.isMovedBy(object)) {
             chronicle.writer = null;
         } else {
-            LogRecord.Claim claim = manifest.claim();
+            LogRecord.Claim claim = shardState.claim();
             if (claim == null
                     || !claim.address().equals(request.sender().name())
                     || (chronicle.writer != null && !chronicle.writer.equals(request.sender()))) {
@@ -242,14 +244,15 @@ public final class TrueHistory {
             chronicle.writer = request.sender();
             chronicle.lastWriteStep.put(request.sender(), world.steps());
         }
-        List<Outcome> outcomes = manifest.apply(object);
+        List<Outcome> outcomes = shardState.apply(object);
         world.note(() -> "  epoch " + object.epoch() + " " + object.records());
-        Snapshot state = manifest.snapshot();
+        Snapshot state = shardState.snapshot();
         chronicle.steps.put(object.position(), world.steps());
         chronicle.states.put(object.position(), state);
-        if (manifest.isSplit()) {
-            map.markSplit(manifest.shard());
-            manifest.shard()
+        if (shardState.isSplit()) {
+            map.markSplit(shardState.shard());
+            shardState
+                    .shard()
                     .children()
                     .forEach(child -> chronicles.put(child.name(), new Chronicle(state.childState(child))));
         }
@@ -264,7 +267,7 @@ public final class TrueHistory {
         }
         Snapshot state = chronicle.states.get(position);
         if (state != null && Arrays.equals(state.withoutRows().encode(), request.bytes())) {
-            checkPacked(chronicle.manifest, position, request);
+            checkPacked(chronicle.shardState, position, request);
         } else if (state == null || !Arrays.equals(state.encode(), request.bytes())) {
             throw Promise.AcknowledgedRowsAppearOnce.broken(
                     request + " holds " + Snapshot.decode(request.key(), request.bytes()) + ", not " + state);
@@ -272,7 +275,7 @@ public final class TrueHistory {
     }
 
     /** The rows that a snapshot leaves out must have left the log by the time that it is stored. */
-    private static void checkPacked(Manifest now, long position, StoreRequest request) {
+    private static void checkPacked(ShardState now, long position, StoreRequest request) {
         if (now.tablets().stream()
                 .flatMap(tablet -> tablet.generations().unmerged().stream())
                 .flatMap(generation -> generation.logged().stream())
@@ -282,7 +285,7 @@ public final class TrueHistory {
     }
 
     private static boolean isClosing(Chronicle chronicle, long snapshotPosition) {
-        return chronicle.manifest.isSplit() && snapshotPosition > chronicle.manifest.position();
+        return chronicle.shardState.isSplit() && snapshotPosition > chronicle.shardState.position();
     }
 
     /** Fails unless a node that started now could replay each of the shards that descend from this one. */
@@ -303,8 +306,8 @@ public final class TrueHistory {
         if (isClosing(chronicle, from)) {
             throw Promise.AcknowledgedRowsAppearOnce.broken("a child still needs the last state of shard " + shard);
         }
-        for (long position = from + 1; position <= chronicle.manifest.position(); position++) {
-            String key = chronicle.manifest.keyAt(position);
+        for (long position = from + 1; position <= chronicle.shardState.position(); position++) {
+            String key = chronicle.shardState.keyAt(position);
             if (!Arrays.equals(
                     objects.get(key),
                     Objects.requireNonNull(chronicle.log.get(key)).bytes())) {
@@ -318,7 +321,7 @@ public final class TrueHistory {
     }
 
     private Optional<String> newestSnapshotKey(ShardId shard) {
-        return chronicleOf(shard).manifest.foldersAfter(0).stream()
+        return chronicleOf(shard).shardState.foldersAfter(0).stream()
                 .flatMap(folder ->
                         objects.subMap(folder.snapshots(), folder.snapshots() + Character.MAX_VALUE).keySet().stream())
                 .filter(key -> !LogFolder.isMarker(key))
@@ -326,7 +329,7 @@ public final class TrueHistory {
     }
 
     public String keyAt(ShardId shard, long position) {
-        return chronicleOf(shard).manifest.keyAt(position);
+        return chronicleOf(shard).shardState.keyAt(position);
     }
 
     /** Rules R3 and R4: no fence goes, and whoever meets a hole must find the reason in the same folder. */
@@ -334,9 +337,9 @@ public final class TrueHistory {
         if (Keys.isInALog(deleted)) {
             LogPlace place = LogPlace.of(deleted);
             Chronicle chronicle = chronicleOf(shard);
-            Manifest manifest = chronicle.manifest;
+            ShardState shardState = chronicle.shardState;
             if (place.position() > chronicle.origin
-                    && manifest.chain().kept(manifest.fences()).contains(place)) {
+                    && shardState.chain().kept(shardState.fences()).contains(place)) {
                 throw Promise.LostClaimCommitsNothing.broken("the fence at " + deleted + " was deleted");
             }
             LogFolder folder = place.segment().folderOf(shard.name());

@@ -8,8 +8,8 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.runtime.MemoryUse;
-import io.tidewater.core.runtime.NodeMemory;
+import io.tidewater.core.memory.MemoryUse;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Hardware;
@@ -36,7 +36,7 @@ public final class Cluster {
     private final Auditors auditors;
     private final List<Machine> machines = new ArrayList<>();
     private final Set<TableName> unencodable = new HashSet<>();
-    private final Map<TableName, Long> mendedAt = new HashMap<>();
+    private final Map<TableName, Long> healedAt = new HashMap<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
     private Settings settings;
     private long heapBytes;
@@ -213,7 +213,7 @@ public final class Cluster {
 
     /** Whether the table's encoding has been broken at any time since this step. */
     public boolean couldNotEncode(TableName table, long sinceStep) {
-        return unencodable.contains(table) || mendedAt.getOrDefault(table, -1L) >= sinceStep;
+        return unencodable.contains(table) || healedAt.getOrDefault(table, -1L) >= sinceStep;
     }
 
     boolean isUnencodable(TableDefinition table) {
@@ -225,7 +225,7 @@ public final class Cluster {
         world.note(() -> "== everything heals");
         store.heal();
         network.heal();
-        unencodable.forEach(table -> mendedAt.put(table, world.steps()));
+        unencodable.forEach(table -> healedAt.put(table, world.steps()));
         unencodable.clear();
         slowestTaskMillis = QUICK_TASK_MILLIS;
         choresStarve = false;

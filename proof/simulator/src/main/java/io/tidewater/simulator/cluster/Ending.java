@@ -100,7 +100,7 @@ public final class Ending {
 
     private List<Tablet> tablets() {
         return cluster.auditors().history().manifests().stream()
-                .flatMap(manifest -> manifest.tablets().stream())
+                .flatMap(state -> state.tablets().stream())
                 .toList();
     }
 }

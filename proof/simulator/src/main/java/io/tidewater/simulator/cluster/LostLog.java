@@ -73,7 +73,7 @@ public final class LostLog {
     /** The calls that would delete the streams which stand for those that a tablet has forgotten. */
     List<Call.DeleteStream> standIns() {
         return cluster.auditors().history().manifests().stream()
-                .flatMap(manifest -> manifest.tablets().stream())
+                .flatMap(state -> state.tablets().stream())
                 .filter(tablet -> !tablet.isDropped())
                 .flatMap(LostLog::standInsOf)
                 .toList();

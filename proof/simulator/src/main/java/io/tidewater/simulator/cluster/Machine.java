@@ -6,15 +6,15 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.connection.PeerLinks;
+import io.tidewater.core.memory.Budget;
+import io.tidewater.core.memory.MemoryPool;
+import io.tidewater.core.memory.MemoryUse;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.Binding;
-import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.MemoryPool;
-import io.tidewater.core.runtime.MemoryUse;
-import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
@@ -224,11 +224,11 @@ public final class Machine {
         }
     }
 
-    /** Ends a pause or a crawl, and mends its links. */
+    /** Ends a pause or a crawl, and heals its links. */
     public void heal() {
         crawls++;
-        host.link().mend();
-        host.storeLink().mend();
+        host.link().heal();
+        host.storeLink().heal();
         wake();
     }
 

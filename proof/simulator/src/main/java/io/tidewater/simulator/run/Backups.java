@@ -7,7 +7,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.log.HighWaterMarks;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.repair.backup.Backup;
 import io.tidewater.repair.backup.BackupSource;
@@ -168,7 +168,7 @@ public final class Backups {
 
     private List<Long> positions() {
         return cluster.auditors().history().manifests().stream()
-                .map(Manifest::position)
+                .map(ShardState::position)
                 .toList();
     }
 
@@ -176,7 +176,7 @@ public final class Backups {
         return new Start(
                 world.steps(),
                 cluster.auditors().history().manifests().stream()
-                        .flatMap(manifest -> manifest.tablets().stream())
+                        .flatMap(state -> state.tablets().stream())
                         .filter(Tablet::isHome)
                         .map(Tablet::definition)
                         .toList());

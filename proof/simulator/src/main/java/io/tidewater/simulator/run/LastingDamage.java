@@ -5,7 +5,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Cluster;
@@ -129,7 +129,7 @@ final class LastingDamage {
 
     /** Its shard's log, and the packs that hold its own rows. */
     private Stream<String> keysNeededBy(TableName table, int index) {
-        Manifest shard = cluster.auditors().history().manifestOf(table, index);
+        ShardState shard = cluster.auditors().history().manifestOf(table, index);
         return Stream.concat(
                 shard.foldersAfter(cluster.auditors().history().startOf(shard.shard())).stream()
                         .map(LogFolder::log),

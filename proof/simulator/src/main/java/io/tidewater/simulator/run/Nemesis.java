@@ -4,7 +4,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.simulator.check.TrueHistory;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
@@ -232,7 +232,7 @@ final class Nemesis implements SimulatedStore.Observer {
     }
 
     private void split() {
-        List<Manifest> shards = cluster.auditors().history().manifests();
+        List<ShardState> shards = cluster.auditors().history().manifests();
         if (shards.size() < MOST_SHARDS) {
             ShardId shard = dice.pick(shards).shard();
             var operator = new Client(cluster, "operator");
@@ -243,16 +243,16 @@ final class Nemesis implements SimulatedStore.Observer {
     /** The operator has stopped some nodes, and overlooked others that are paused, for long or hardly at all. */
     private void acceptALoss(ShardId shard) {
         TrueHistory history = cluster.auditors().history();
-        Manifest manifest = history.manifestAt(shard.start());
-        long end = manifest.position();
-        int most = (int) Math.min(end - history.startOf(manifest.shard()), dice.pick(List.of(2, 8, 100)));
+        ShardState state = history.manifestAt(shard.start());
+        long end = state.position();
+        int most = (int) Math.min(end - history.startOf(state.shard()), dice.pick(List.of(2, 8, 100)));
         if (most < 1) {
             return;
         }
         int lost = dice.between(1, most);
         long kept = end - lost;
         long last = dice.chance(0.7) ? end : kept + dice.between(1, lost);
-        if (!new LostLog(cluster).accept(manifest.shard(), kept, last, kept + dice.between(1, lost))) {
+        if (!new LostLog(cluster).accept(state.shard(), kept, last, kept + dice.between(1, lost))) {
             return;
         }
         world.coverage().count("a loss was accepted");
@@ -315,7 +315,7 @@ final class Nemesis implements SimulatedStore.Observer {
 
     private void cut(String from, String to, Duration length) {
         cluster.network().cut(from, to);
-        later(length, () -> cluster.network().mend(from, to));
+        later(length, () -> cluster.network().heal(from, to));
     }
 
     private List<String> everyone() {

@@ -6,12 +6,12 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.link.Dialer;
 import io.tidewater.client.link.Links;
-import io.tidewater.client.routing.Admission;
-import io.tidewater.client.routing.Lanes;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Session;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.routing.Admission;
+import io.tidewater.protocol.routing.Lanes;
+import io.tidewater.protocol.routing.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -233,7 +233,7 @@ public final class Network {
         unbalanced.add(node);
     }
 
-    public void mend(String from, String to) {
+    public void heal(String from, String to) {
         cuts.remove(new Direction(from, to));
         List.copyOf(connections).forEach(Connection::resume);
     }

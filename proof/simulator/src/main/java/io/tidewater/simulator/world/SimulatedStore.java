@@ -204,7 +204,7 @@ public final class SimulatedStore {
     public void heal() {
         weather = Weather.CALM;
         cutOff.clear();
-        links.values().forEach(Wire.Pair::mend);
+        links.values().forEach(Wire.Pair::heal);
         rules.forEach(Rule::lift);
         rules.clear();
         delays.clear();

@@ -36,7 +36,7 @@ public final class Wire {
             in.lossRate = share;
         }
 
-        public void mend() {
+        public void heal() {
             narrowTo(out.usualBytesPerSecond);
             lose(0);
         }

@@ -13,7 +13,7 @@ class AuditorTest {
     void positionZeroOfALogMayHoldOnlyATrial() {
         var story = new Story();
         Bucket store = story.cluster.store().seenFrom(new Host(story.world, "stray"));
-        String key = Keys.log(story.manifest().shard(), 0);
+        String key = Keys.log(story.state().shard(), 0);
 
         story.await(store.put(key, new byte[100]));
 

@@ -47,7 +47,7 @@ class BackupTest {
         try (var story = new Story(untrimmed, TABLETS)) {
             var backups = Backups.calm(story.cluster);
             var slow = new Host(story.world, "backup");
-            String home = story.manifest().folder().log();
+            String home = story.state().folder().log();
             CompletableFuture<?> backedUp = backups.backUp(slow);
 
             for (int round = 0; round < 100 && !backedUp.isDone(); round++) {
@@ -76,7 +76,7 @@ class BackupTest {
     void aTableWhosePackGoesBeforeItIsCopiedIsReadAgain() {
         try (var story = new Story()) {
             story.write(3);
-            story.until(() -> !story.manifest().packs().isEmpty());
+            story.until(() -> !story.state().packs().isEmpty());
             var backups = Backups.calm(story.cluster);
             var host = new Host(story.world, "backup");
             var packs = story.hold(

@@ -46,7 +46,7 @@ class ConnectionTest {
         story.cluster.network().cut(job.host().name(), owner.address());
         story.await(job.router().ask(new Call.GetStatus()));
         story.pass(10);
-        story.cluster.network().mend(job.host().name(), owner.address());
+        story.cluster.network().heal(job.host().name(), owner.address());
         story.peersOf(owner).forEach(peer -> story.cluster.network().cut(peer.address(), owner.address()));
 
         var seal = job.router().call(new Call.Seal(ORDERS, null, 0, false));

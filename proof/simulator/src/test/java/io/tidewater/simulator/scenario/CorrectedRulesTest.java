@@ -60,13 +60,13 @@ class CorrectedRulesTest {
 
     @Test
     void changesThatChangeNothingShareTheirWritesToTheLog() {
-        long before = story.manifest().position();
+        long before = story.state().position();
 
         story.await(Futures.all(Stream.generate(() -> story.ask(story.owner(), allowing(false)))
                 .limit(300)
                 .toList()));
 
-        assertThat(story.manifest().position() - before).isLessThan(30);
+        assertThat(story.state().position() - before).isLessThan(30);
     }
 
     @Test

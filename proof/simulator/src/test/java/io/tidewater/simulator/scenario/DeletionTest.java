@@ -66,7 +66,7 @@ class DeletionTest {
                         .store()
                         .direct()
                         .put(
-                                Keys.trash(slow.manifest().shard(), 0, 0, list),
+                                Keys.trash(slow.state().shard(), 0, 0, list),
                                 Envelope.TRASH.write(new TrashList(List.of())));
             }
 
@@ -158,7 +158,7 @@ class DeletionTest {
 
     @Test
     void theNextOwnerOfAnIdleShardFinishesATrimThatWasCutShort() {
-        ShardId shard = story.manifest().shard();
+        ShardId shard = story.state().shard();
         var trim = story.when(
                 Story.sentBy(story.owner())
                         .and(request ->
@@ -178,6 +178,6 @@ class DeletionTest {
                         .subMap(Keys.logOf(shard), Keys.log(shard, snapshot))
                         .keySet())
                 .map(Keys::numberIn)
-                .isSubsetOf(story.manifest().snapshot().fences());
+                .isSubsetOf(story.state().snapshot().fences());
     }
 }

@@ -240,10 +240,10 @@ class FencingTest {
         story.confine(story.client, old);
         Client.Writer writer = story.open("job");
         story.await(writer.append(4));
-        long end = story.manifest().position();
+        long end = story.state().position();
         story.await(writer.append(1));
-        story.until(() ->
-                !story.cluster.store().objects().containsKey(story.manifest().keyAt(end)));
+        story.until(
+                () -> !story.cluster.store().objects().containsKey(story.state().keyAt(end)));
 
         foundation.forEach(story.cluster.store().direct()::put);
         slowClaim.lift();
@@ -270,26 +270,26 @@ class FencingTest {
         var lastWrite = story.hold(story.logging(LogRecord.Packed.class));
         story.write(5);
         story.untilHit(lastWrite);
-        String position = story.manifest().keyAt(story.manifest().position() + 1);
+        String position = story.state().keyAt(story.state().position() + 1);
         List<Machine> rivals = story.peersOf(owner);
         var claims = rivals.stream()
                 .map(rival -> story.hold(sentBy(rival).and(story.logging(LogRecord.Claim.class))))
                 .toList();
         owner.pause();
         story.until(() -> claims.stream().anyMatch(claim -> claim.hits() > 0));
-        int heir = claims.getFirst().hits() > 0 ? 0 : 1;
-        var firstClaim = claims.get(heir);
-        var secondClaim = claims.get(1 - heir);
-        rivals.get(heir).kill();
+        int standby = claims.getFirst().hits() > 0 ? 0 : 1;
+        var firstClaim = claims.get(standby);
+        var secondClaim = claims.get(1 - standby);
+        rivals.get(standby).kill();
         story.untilHit(secondClaim);
 
         lastWrite.lift();
         owner.wake();
-        story.until(() -> story.manifest().position() == Keys.numberIn(position));
+        story.until(() -> story.state().position() == Keys.numberIn(position));
         // A second copy of that write may still be on its way, and would fill the hole.
         story.world.runFor(Duration.ofMillis(50));
         // An owner stores a snapshot of its log's very end only after a long run of records without rows.
-        Snapshot atTheEnd = story.manifest().snapshot();
+        Snapshot atTheEnd = story.state().snapshot();
         story.cluster.store().direct().put(atTheEnd.key(), atTheEnd.encode()).join();
         // Trimming leaves this one object as a witness to the snapshot, but safety must not rest on that.
         story.cluster.store().direct().delete(List.of(position)).join();
@@ -309,9 +309,9 @@ class FencingTest {
         try (var traced = new Story(Story.hasty(), 1, new World(1, told::add))) {
             traced.write(1);
             Client.Writer writer = traced.open("job");
-            long before = traced.manifest().position();
+            long before = traced.state().position();
             writer.append(1);
-            traced.until(() -> traced.manifest().position() > before);
+            traced.until(() -> traced.state().position() > before);
             Machine old = traced.freezeOwner();
             traced.estrange(old);
             traced.cleanUp();

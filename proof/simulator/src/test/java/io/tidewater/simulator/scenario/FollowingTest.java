@@ -20,22 +20,22 @@ class FollowingTest {
     final Story story = new Story(Story.hasty().packInterval(Duration.ofSeconds(60)), 1);
 
     @Test
-    void theHeirHasReadTheLogBeforeItsOwnerDies() {
+    void theStandbyHasReadTheLogBeforeItsOwnerDies() {
         Client.Writer writer = story.open("job");
         // Through several packs and trims, which it must pass without beginning again.
         story.pass(10);
-        var snapshots = story.when(reading(Keys.snapshotsOf(story.manifest().shard())), Fate.SUCCEEDS);
+        var snapshots = story.when(reading(Keys.snapshotsOf(story.state().shard())), Fate.SUCCEEDS);
         for (int second = 0; second < 150; second++) {
             story.await(writer.append(1));
             story.pass(1);
         }
         assertThat(story.count(Count.SNAPSHOTS)).isGreaterThan(1);
-        assertThat(story.manifest().holdings().loggedBytes()).isPositive();
-        long end = story.manifest().position();
+        assertThat(story.state().packReferences().loggedBytes()).isPositive();
+        long end = story.state().position();
         var log = story.when(
-                reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) < end),
+                reading(Keys.logOf(story.state().shard())).and(request -> Keys.numberIn(request.key()) < end),
                 Fate.SUCCEEDS);
-        var last = story.when(reading(story.manifest().keyAt(end)), Fate.SUCCEEDS);
+        var last = story.when(reading(story.state().keyAt(end)), Fate.SUCCEEDS);
 
         Machine old = story.owner();
         old.kill();
@@ -49,7 +49,7 @@ class FollowingTest {
     }
 
     @Test
-    void aSwampedHeirDoesNotBeginToFollowUntilItHasCaughtUp() {
+    void aSwampedStandbyDoesNotBeginToFollowUntilItHasCaughtUp() {
         var relief = new CompletableFuture<Void>();
         Client.Writer writer = story.open("job");
         story.cluster.machines().forEach(machine -> machine.swampUntil(relief));
@@ -57,10 +57,10 @@ class FollowingTest {
         old.kill();
         story.awaitOwnerOtherThan(old);
         story.await(writer.append(1));
-        long end = story.manifest().position();
+        long end = story.state().position();
         var owner = story.owner().host();
         var log = story.when(
-                reading(Keys.logOf(story.manifest().shard()))
+                reading(Keys.logOf(story.state().shard()))
                         .and(request -> !request.sender().equals(owner) && Keys.numberIn(request.key()) <= end),
                 Fate.SUCCEEDS);
 

@@ -25,7 +25,7 @@ class FrozenRelayTest {
         between.pause();
         var described = sender.forwarder().call(new Call.DescribeTable(Story.ORDERS));
         story.world.runFor(Duration.ofMillis(100));
-        story.cluster.network().mend(owner.address(), sender.address());
+        story.cluster.network().heal(owner.address(), sender.address());
         story.pass(1);
 
         assertThat(described).isCompleted();

@@ -39,7 +39,7 @@ class FullBacklogTest {
                 story.pass(2);
             }
 
-            assertThat(story.manifest().holdings().unmergedBytes()).isLessThan(32 * 8_000);
+            assertThat(story.state().packReferences().unmergedBytes()).isLessThan(32 * 8_000);
             assertKeepsWriting(story, bystander);
         }
     }
@@ -80,7 +80,7 @@ class FullBacklogTest {
             stuck.forEach(writer -> writer.append(60));
             story.pass(10);
 
-            assertThat(story.manifest().holdings().loggedBytes()).isGreaterThan(500);
+            assertThat(story.state().packReferences().loggedBytes()).isGreaterThan(500);
             assertKeepsWriting(story, bystander);
         }
     }

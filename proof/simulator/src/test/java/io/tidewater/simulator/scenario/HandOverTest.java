@@ -27,7 +27,7 @@ class HandOverTest {
     @Test
     void theOwnerServesWhileItsSuccessorReadsAndThoseRowsAreKept() {
         Machine owner = story.owner();
-        var snapshot = story.hold(reading(Keys.snapshotsOf(story.manifest().shard())));
+        var snapshot = story.hold(reading(Keys.snapshotsOf(story.state().shard())));
         CompletableFuture<Void> stopped = owner.stop();
         story.untilHit(snapshot);
 
@@ -44,7 +44,7 @@ class HandOverTest {
 
     @Test
     void aSuccessorThatNeverGetsReadyKeepsNobodyFromStopping() {
-        var snapshot = story.hold(reading(Keys.snapshotsOf(story.manifest().shard())));
+        var snapshot = story.hold(reading(Keys.snapshotsOf(story.state().shard())));
         CompletableFuture<Void> stopped = story.owner().stop();
         story.pass(5);
         assertThat(stopped).isCompleted();

@@ -204,7 +204,7 @@ class HandicapTest {
     void aNodeThatIsRefusedOneShardsLogGivesThatShardUp() {
         try (var story = new Story(Settings.builder(), 1)) {
             Client.Writer writer = story.open("job");
-            String log = Keys.logOf(story.manifest().shard());
+            String log = Keys.logOf(story.state().shard());
             story.when(
                     sentBy(story.owner())
                             .and(request -> request.puts() && request.key().startsWith(log)),
@@ -224,7 +224,7 @@ class HandicapTest {
     void aLogThatEveryNodeIsRefusedMovesNothing() {
         try (var story = new Story(Story.hasty().shards(12), 1)) {
             Client.Writer writer = story.open("job");
-            String log = Keys.logOf(story.manifest().shard());
+            String log = Keys.logOf(story.state().shard());
             long takeovers = story.count(Counters.Count.TAKEOVERS);
             story.when(request -> request.puts() && request.key().startsWith(log), Fate.FAILS);
 

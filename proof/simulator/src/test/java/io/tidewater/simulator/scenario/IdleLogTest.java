@@ -8,7 +8,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters.Count;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
@@ -74,7 +74,7 @@ class IdleLogTest {
 
     @Test
     void rowsLeaveTheSnapshotsOfASplit() {
-        var shard = story.manifest().shard();
+        var shard = story.state().shard();
         story.await(story.client.router().call(new Call.SplitShard(shard.start(), shard.name())));
         story.checkpoint();
 
@@ -136,8 +136,8 @@ class IdleLogTest {
         if (!key.contains("/snapshot") || key.endsWith("-elsewhere")) {
             return false;
         }
-        var state = new Manifest(Snapshot.decode(key, object.getValue()));
-        return state.holdings().loggedBytes() > 0
+        var state = new ShardState(Snapshot.decode(key, object.getValue()));
+        return state.packReferences().loggedBytes() > 0
                 || state.tablets().stream()
                         .anyMatch(tablet -> !tablet.generations().merges().isEmpty());
     }

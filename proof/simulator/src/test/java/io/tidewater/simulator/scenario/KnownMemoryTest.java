@@ -2,7 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
@@ -26,7 +26,7 @@ class KnownMemoryTest {
         story.cleanUp();
 
         assertSoftly(
-                fault -> fault.assertThat(story.manifest().snapshot().lineage()).hasSizeLessThan(changes));
+                fault -> fault.assertThat(story.state().snapshot().lineage()).hasSizeLessThan(changes));
     }
 
     @Test
@@ -36,12 +36,12 @@ class KnownMemoryTest {
     void aNodeThatIsNearlyFullReplaysNoMoreThanItHasRoomFor() {
         var settings = Settings.builder().shards(1).shardsPerNode(0).packInterval(Duration.ofMinutes(5));
         var story = new Story(settings, 1);
-        Machine heir = story.peersOf(story.owner()).getFirst();
+        Machine standby = story.peersOf(story.owner()).getFirst();
         var writer = story.open("job");
         for (int batch = 0; batch < 200; batch++) {
             story.await(writer.append(50));
         }
-        long logged = story.manifest().holdings().loggedBytes();
+        long logged = story.state().packReferences().loggedBytes();
         long heap = 4 * logged;
         long room = logged / 2;
         story.cluster.machines().forEach(Machine::kill);
@@ -49,12 +49,12 @@ class KnownMemoryTest {
         story.cluster.setHeap(heap);
         story.hold(Story.uploading(".pack"));
 
-        heir.start();
-        heir.memoryFor(MemoryUse.SCANS).add(heap - room);
+        standby.start();
+        standby.memoryFor(MemoryUse.SCANS).add(heap - room);
         story.pass(30);
 
-        long replayed = heir.memoryFor(MemoryUse.REPLAYS).heldBytes()
-                + heir.memoryFor(MemoryUse.ROWS).heldBytes();
+        long replayed = standby.memoryFor(MemoryUse.REPLAYS).heldBytes()
+                + standby.memoryFor(MemoryUse.ROWS).heldBytes();
         assertSoftly(fault -> fault.assertThat(replayed).isLessThanOrEqualTo(room));
     }
 }

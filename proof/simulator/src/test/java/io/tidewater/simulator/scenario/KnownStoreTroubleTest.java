@@ -52,7 +52,7 @@ class KnownStoreTroubleTest {
         var story = new Story();
         Client.Writer writer = story.open("job");
         story.await(writer.append(1));
-        int bucket = story.cluster.store().bucketOf(story.manifest().folder().log());
+        int bucket = story.cluster.store().bucketOf(story.state().folder().log());
         story.when(request -> story.cluster.store().bucketOf(request.key()) == bucket, Fate.FAILS);
 
         var written = writer.append(1);

@@ -70,13 +70,13 @@ class LargeStateTest {
                     .isInstanceOfSatisfying(
                             Reply.Failure.class,
                             refusal -> assertThat(refusal.message()).contains("Delete the streams"));
-            assertThat(story.manifest().stateBytes()).isLessThan(16 << 20);
+            assertThat(story.state().stateBytes()).isLessThan(16 << 20);
 
             var other = new TableName("shop", "other");
             story.await(story.client.createTable(other, 1));
             story.await(story.client.open(other, "s").thenCompose(writer -> writer.append(1)));
             story.await(story.client.drop(ORDERS));
-            story.until(() -> story.manifest().rationBytes() == Long.MAX_VALUE);
+            story.until(() -> story.state().quotaBytes() == Long.MAX_VALUE);
         }
     }
 

@@ -35,7 +35,7 @@ class LastSurvivorTest {
             story.world.runFor(Duration.ofMillis(150));
         }
         assertThat(story.cluster.auditors().history().manifests().stream()
-                        .mapToLong(manifest -> manifest.holdings().loggedBytes())
+                        .mapToLong(state -> state.packReferences().loggedBytes())
                         .sum())
                 .isGreaterThan(4 * MEMORY_BYTES);
         Machine survivor = story.owner();

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Copies of requests from a history that {@code accept-loss} gave up, which arrive once it has ended. */
 class LateCopiesAfterALossTest {
     /**
-     * The command cannot bar a segment of which nothing is left, and its owner then finds all its objects again. No time passes
+     * The command cannot fence a segment of which nothing is left, and its owner then finds all its objects again. No time passes
      * for a node whose clock has stood still.
      */
     @ParameterizedTest
@@ -47,10 +47,10 @@ class LateCopiesAfterALossTest {
             Machine old = story.owner();
             story.cluster.machines().forEach(Machine::pause);
             long pausedNanos = story.world.nowNanos();
-            long link = story.manifest().fences().getLast();
-            long end = story.manifest().position();
+            long link = story.state().fences().getLast();
+            long end = story.state().position();
             List<String> lost = LongStream.rangeClosed(link, end)
-                    .mapToObj(story.manifest()::keyAt)
+                    .mapToObj(story.state()::keyAt)
                     .toList();
             Map<String, byte[]> before = Map.copyOf(story.cluster.store().objects());
             accept(story, link - 2, end);
@@ -126,11 +126,11 @@ class LateCopiesAfterALossTest {
     void aWriterOfALostSchemaHearsThatItsStreamIsGoneAndNotThatItsRowsAreBad() {
         try (var story = newStory(1, 1)) {
             String id = story.tablet(0).definition().id();
-            long kept = story.manifest().position();
+            long kept = story.state().position();
             story.await(story.client.addColumn(ORDERS, "lost"));
             var open = new Call.OpenStream(ORDERS, id, 0, "job", "writer", 0);
             long lost = story.await(story.client.router().call(open)).stream().token();
-            accept(story, kept, story.manifest().position());
+            accept(story, kept, story.state().position());
             story.cluster.machines().forEach(Machine::kill);
             story.cluster.machines().forEach(Machine::start);
             story.await(story.client.addColumn(ORDERS, "other"));
@@ -153,7 +153,7 @@ class LateCopiesAfterALossTest {
 
     private static CompletableFuture<?> loseAndRepeatTheCreation(Story story) {
         TableDefinition table = story.tablet(0).definition();
-        accept(story, 1, story.manifest().position());
+        accept(story, 1, story.state().position());
         story.cluster.machines().forEach(Machine::kill);
         story.cluster.machines().forEach(Machine::start);
         return story.client
@@ -172,7 +172,7 @@ class LateCopiesAfterALossTest {
     }
 
     private static void accept(Story story, long kept, long last) {
-        assertThat(new LostLog(story.cluster).accept(story.manifest().shard(), kept, last, last))
+        assertThat(new LostLog(story.cluster).accept(story.state().shard(), kept, last, last))
                 .isTrue();
     }
 }

@@ -27,7 +27,7 @@ class LateCreationTest {
         story.await(Futures.all(IntStream.range(0, 10_050)
                 .mapToObj(other -> story.ask(story.owner(), new Call.RemoveTablet(BRIEF, "other-" + other, 1, 0)))
                 .toList()));
-        assertThat(story.manifest().hasTombstone(table.id())).isFalse();
+        assertThat(story.state().hasTombstone(table.id())).isFalse();
         story.restartOwner();
         story.write(1);
 

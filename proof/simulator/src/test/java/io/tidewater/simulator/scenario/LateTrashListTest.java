@@ -17,7 +17,7 @@ class LateTrashListTest {
     @Test
     void garbageIsFiledAgainIfItsListLandsWhileThePermitIsBeingDropped() {
         story.cleanUp();
-        String trash = Keys.trashOf(story.manifest().shard());
+        String trash = Keys.trashOf(story.state().shard());
         String replaced = story.tablet(0).home().base().metadataKey();
         var permits = story.hold(request -> request.puts() && request.key().startsWith(trash));
         story.write(1);

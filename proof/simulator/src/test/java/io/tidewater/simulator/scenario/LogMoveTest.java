@@ -58,11 +58,11 @@ class LogMoveTest {
         assertThat(story.world.runUntil(writer.append(1)::isDone, Duration.ofMillis(300)))
                 .isTrue();
         writeFor(20);
-        assertThat(store.bucketOf(story.manifest().packs().getLast().key())).isOne();
+        assertThat(store.bucketOf(story.state().packs().getLast().key())).isOne();
         assertThat(keysUnder(FIRST.snapshots())).isNotEmpty().allMatch(LogFolder::isMarker);
         assertThat(keysUnder(FIRST.log()))
-                .isEqualTo(story.manifest().fences().stream()
-                        .map(story.manifest()::keyAt)
+                .isEqualTo(story.state().fences().stream()
+                        .map(story.state()::keyAt)
                         .filter(key -> key.startsWith(FIRST.log()))
                         .toList());
 
@@ -105,8 +105,7 @@ class LogMoveTest {
             wide.pass(120);
 
             assertThat(wide.cluster.auditors().history().manifests())
-                    .map(manifest ->
-                            wide.cluster.store().bucketOf(manifest.folder().log()))
+                    .map(state -> wide.cluster.store().bucketOf(state.folder().log()))
                     .containsExactly(0, 1, 2, 3);
             wide.cluster.machines().forEach(Machine::kill);
             wide.cluster.machines().forEach(Machine::start);
@@ -141,7 +140,7 @@ class LogMoveTest {
 
         assertThat(first).isCompleted();
         assertThat(second).isCompleted();
-        assertThat(story.manifest().rowsAdded()).isEqualTo(5);
+        assertThat(story.state().rowsAdded()).isEqualTo(5);
         assertThat(story.world.coverage().timesOf("replied offset_gap")).isZero();
     }
 
@@ -149,12 +148,12 @@ class LogMoveTest {
     void aLinkThatFindsItsOwnersWriteThereGoesAfterIt() {
         slowDown(0);
         story.when(in(0).and(story.logging(LogRecord.Append.class)), Fate.LANDS_UNANSWERED);
-        long position = story.manifest().position();
+        long position = story.state().position();
 
         story.await(writer.append(2));
         story.until(() -> story.count(Count.LOG_MOVES) > 0);
 
-        assertThat(story.manifest().fences().getLast()).isGreaterThan(position + 1);
+        assertThat(story.state().fences().getLast()).isGreaterThan(position + 1);
         assertThat(story.rows()).isEqualTo(2);
     }
 
@@ -162,7 +161,7 @@ class LogMoveTest {
     @Test
     void aMoverWhoseLinkLandsInATrimmedHoleSendsNothingAgain() {
         Machine old = story.owner();
-        String position = story.manifest().keyAt(story.manifest().position() + 1);
+        String position = story.state().keyAt(story.state().position() + 1);
         var foundation = new TreeMap<>(store.objects().subMap(FIRST.log(), position));
         var slow = slowDown(0);
         var unanswered = story.when(sentBy(old).and(story.logging(LogRecord.Append.class)), Fate.LANDS_UNANSWERED);
@@ -204,14 +203,14 @@ class LogMoveTest {
         story.pass(5);
 
         assertThat(store.objects())
-                .containsKey(story.manifest().keyAt(story.manifest().position()));
+                .containsKey(story.state().keyAt(story.state().position()));
     }
 
     @Test
     void aShardThatHasMovedSplitsAndIsClearedAwayFromBothBuckets() {
         moveFrom(0);
         int rows = story.rows();
-        var parent = story.manifest();
+        var parent = story.state();
 
         story.await(story.client.router().call(new Call.SplitShard(0, SHARD.name())));
         story.checkpoint();
@@ -276,7 +275,7 @@ class LogMoveTest {
         Machine old = story.owner();
         story.cluster.machines().forEach(Machine::pause);
         slow.lift();
-        long link = story.manifest().fences().getLast();
+        long link = story.state().fences().getLast();
 
         assertThat(new LostLog(story.cluster).accept(SHARD, link - 1, link, link))
                 .isTrue();
@@ -315,7 +314,7 @@ class LogMoveTest {
     }
 
     private int bucket() {
-        return store.bucketOf(story.manifest().folder().log());
+        return store.bucketOf(story.state().folder().log());
     }
 
     private Predicate<StoreRequest> in(int bucket) {

@@ -63,7 +63,7 @@ class LongLifeTest {
     void theLastBatchIsToldFromOtherRowsAfterATrimASplitAndATakeover() {
         story.await(story.open("job").append(5));
         story.cleanUp();
-        ShardId shard = story.manifest().shard();
+        ShardId shard = story.state().shard();
         story.await(story.client.router().call(new Call.SplitShard(shard.start(), shard.name())));
         story.rows();
         story.restartOwner();
@@ -204,7 +204,7 @@ class LongLifeTest {
                 story.await(story.client.checkpoint(ORDERS));
             }
             story.pass(30);
-            manifestBytes.add(story.manifest().snapshot().encode().length);
+            manifestBytes.add(story.state().snapshot().encode().length);
             uploads.add(story.cluster.store().objects().keySet().stream()
                     .filter(key -> key.startsWith(Keys.UPLOADS))
                     .count());

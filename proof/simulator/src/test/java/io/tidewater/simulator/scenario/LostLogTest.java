@@ -72,7 +72,7 @@ class LostLogTest {
         assertAllComesBack(10);
     }
 
-    /** After the longer wait the shard's heir has followed its log, and holds the lost part in memory. */
+    /** After the longer wait the shard's standby has followed its log, and holds the lost part in memory. */
     @ParameterizedTest
     @ValueSource(ints = {0, 20})
     void noNodeAcknowledgesIntoABucketThatWasRestoredUnderIt(int seconds) {
@@ -106,8 +106,8 @@ class LostLogTest {
             // From the record that packs the rows on, so the read that is held is the one before their snapshot.
             var reads = idle.hold(request -> request.key().contains("/log/")
                     && request.verb() == StoreRequest.Verb.GET
-                    && !idle.manifest().holdings().packs().isEmpty());
-            idle.until(() -> !idle.manifest().holdings().packs().isEmpty());
+                    && !idle.state().packReferences().packs().isEmpty());
+            idle.until(() -> !idle.state().packReferences().packs().isEmpty());
             idle.pass(2);
             var log = new HashMap<>(idle.cluster.store().objects());
             log.keySet().removeIf(key -> !key.contains("/log/"));
@@ -136,15 +136,15 @@ class LostLogTest {
     /** Gives the position between the writes. */
     private long writeTwice() {
         story.write(5);
-        long between = story.manifest().position();
+        long between = story.state().position();
         story.write(5);
         story.pass(5);
         return between;
     }
 
     private void loseAfter(long kept) {
-        for (long position = kept + 1; position <= story.manifest().position(); position++) {
-            String key = story.manifest().keyAt(position);
+        for (long position = kept + 1; position <= story.state().position(); position++) {
+            String key = story.state().keyAt(position);
             lost.put(key, story.cluster.store().objects().get(key));
             story.cluster.store().direct().delete(List.of(key));
         }

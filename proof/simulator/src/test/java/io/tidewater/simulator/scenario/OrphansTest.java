@@ -48,7 +48,7 @@ class OrphansTest {
 
         story.cluster.store().addBucket();
         story.cluster.store().addBucket();
-        ShardId shard = story.manifest().shard();
+        ShardId shard = story.state().shard();
         story.await(story.client.router().call(new Call.SplitShard(shard.start(), shard.name())));
 
         story.until(() -> orphans.stream().noneMatch(story.cluster.store().objects()::containsKey));
@@ -72,8 +72,7 @@ class OrphansTest {
                         .and(request ->
                                 request.puts() && request.key().contains(Keys.UPLOADS) && uploads.add(request.key())),
                 Fate.VANISHES);
-        String ofItsEpoch =
-                Keys.uploadsOf(story.manifest().shard(), story.manifest().epoch() - 1);
+        String ofItsEpoch = Keys.uploadsOf(story.state().shard(), story.state().epoch() - 1);
 
         old.wake();
         story.pass(5);

@@ -119,7 +119,7 @@ class PlacerTest {
     }
 
     @Test
-    void aSlowPlacerThatCannotWriteTheMapIsSetAsideByItsNeighbour() {
+    void aSlowPlacerThatCannotWriteTheMapIsDrainedByItsNeighbour() {
         Machine slow = placer();
         List<Client.Writer> writers = openWriters();
         story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class).or(PlacerTest::concernsTheMap)));
@@ -168,7 +168,7 @@ class PlacerTest {
     }
 
     @Test
-    void aNodeThatIsQuickBetweenItsPausesIsSetAside() {
+    void aNodeThatIsQuickBetweenItsPausesIsDrained() {
         Machine slow = story.owner();
         slow.crawl(Duration.ofMillis(350), Duration.ofMillis(650));
         story.pass(5);
@@ -198,7 +198,7 @@ class PlacerTest {
     }
 
     @Test
-    void aNodeThatAnswersPingsAtOnceAndRelayedAppendsLateIsSetAside() {
+    void aNodeThatAnswersPingsAtOnceAndRelayedAppendsLateIsDrained() {
         List<Client.Writer> writers = new ArrayList<>();
         Machine slow = story.peersOf(placer()).getFirst();
         story.await(slow.stop());
@@ -308,7 +308,7 @@ class PlacerTest {
 
     private long shardsOf(Machine machine) {
         return story.cluster.auditors().history().manifests().stream()
-                .filter(manifest -> manifest.claim().address().equals(machine.address()))
+                .filter(state -> state.claim().address().equals(machine.address()))
                 .count();
     }
 

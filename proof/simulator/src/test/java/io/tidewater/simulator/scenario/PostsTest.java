@@ -51,7 +51,7 @@ class PostsTest {
         story.cluster.store().tellTheTime(storeTellsTheTime);
         Machine first = story.owner();
         first.setClockError(Duration.ofHours(-1));
-        story.peersOf(first).forEach(heir -> heir.setClockError(Duration.ofHours(1)));
+        story.peersOf(first).forEach(standby -> standby.setClockError(Duration.ofHours(1)));
         assertThat(postNewRow("key")).isEmpty();
 
         story.restartOwner();
@@ -117,7 +117,7 @@ class PostsTest {
         story.cluster.store().tellTheTime(false);
         Machine first = story.owner();
         first.setClockError(Duration.ofHours(1));
-        story.peersOf(first).forEach(heir -> heir.setClockError(Duration.ofHours(1)));
+        story.peersOf(first).forEach(standby -> standby.setClockError(Duration.ofHours(1)));
         story.restartOwner();
 
         Optional<ErrorCode> refusal = postNewRow("key");

@@ -3,8 +3,8 @@ package io.tidewater.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.runtime.MemoryPool;
-import io.tidewater.core.runtime.MemoryUse;
+import io.tidewater.core.memory.MemoryPool;
+import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
@@ -18,18 +18,18 @@ class PreparedReplayTest {
 
     @Test
     void itsRowsCountUntilTheHandOverIsGivenUp() {
-        Machine heir = story.peersOf(story.owner()).getFirst();
-        MemoryPool replays = heir.memoryFor(MemoryUse.REPLAYS);
+        Machine standby = story.peersOf(story.owner()).getFirst();
+        MemoryPool replays = standby.memoryFor(MemoryUse.REPLAYS);
         var writer = story.open("job");
         for (int batch = 0; batch < 20; batch++) {
             story.await(writer.append(50));
         }
 
         story.await(
-                story.ask(heir, new Call.PrepareShard(story.manifest().shard().name())));
+                story.ask(standby, new Call.PrepareShard(story.state().shard().name())));
 
         assertThat(replays.heldBytes())
-                .isGreaterThan(story.manifest().holdings().loggedBytes() / 2);
+                .isGreaterThan(story.state().packReferences().loggedBytes() / 2);
         story.pass(30);
         assertThat(replays.heldBytes()).isZero();
     }

@@ -123,7 +123,7 @@ class RateLimitTest {
 
     private List<@Nullable RateLimit> limits() {
         return story.cluster.auditors().history().manifests().stream()
-                .<@Nullable RateLimit>map(manifest -> manifest.rulesOf("ads").limit())
+                .<@Nullable RateLimit>map(state -> state.rulesOf("ads").limit())
                 .toList();
     }
 

@@ -70,7 +70,7 @@ class ReadyTakersTest {
             Machine slow = story.owner();
             var reads = story.hold(sentBy(slow)
                     .negate()
-                    .and(Story.reading(Keys.logOf(story.manifest().shard()))));
+                    .and(Story.reading(Keys.logOf(story.state().shard()))));
             slow.crawl(Duration.ofMillis(50), Duration.ofMillis(250));
             story.untilHit(reads);
             story.pass(1);

@@ -112,9 +112,9 @@ class ReceiptLifeTest {
 
     @ParameterizedTest
     @CsvSource({"3650, 0", "0, -3650"})
-    void norDoesAHandOverBetweenClocksThatDiffer(int giversDays, int heirsDays) {
+    void norDoesAHandOverBetweenClocksThatDiffer(int giversDays, int standbysDays) {
         var giver = story.owner();
-        setClocks(Duration.ofDays(heirsDays));
+        setClocks(Duration.ofDays(standbysDays));
         giver.setClockError(Duration.ofDays(giversDays));
         story.await(giver.stop());
         story.open("after the hand-over");

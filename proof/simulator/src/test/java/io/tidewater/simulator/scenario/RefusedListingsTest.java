@@ -47,6 +47,6 @@ class RefusedListingsTest {
 
     private boolean ownsAShard(Machine machine) {
         return story.cluster.auditors().history().manifests().stream()
-                .anyMatch(manifest -> manifest.claim().address().equals(machine.address()));
+                .anyMatch(state -> state.claim().address().equals(machine.address()));
     }
 }

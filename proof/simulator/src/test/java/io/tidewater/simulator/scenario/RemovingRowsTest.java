@@ -125,7 +125,7 @@ class RemovingRowsTest {
     void anIdleTableLosesEveryCopyEvenUnderANewOwner() {
         story.writeTo(0, 5);
         story.await(story.client.delete(ORDERS, 0, Long.MAX_VALUE));
-        long end = story.manifest().position();
+        long end = story.state().position();
         story.restartOwner();
 
         story.pass(15);
@@ -133,7 +133,7 @@ class RemovingRowsTest {
         assertThat(story.cluster.store().objects().entrySet())
                 .noneMatch(object -> object.getKey().endsWith(ToyLake.DATA_SUFFIX) && object.getValue().length > 0);
         assertThat(story.cluster.auditors().garbage()).isEmpty();
-        assertThat(story.cluster.auditors().history().startOf(story.manifest().shard()))
+        assertThat(story.cluster.auditors().history().startOf(story.state().shard()))
                 .isGreaterThanOrEqualTo(end);
     }
 

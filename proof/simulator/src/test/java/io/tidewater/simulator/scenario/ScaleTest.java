@@ -57,14 +57,14 @@ class ScaleTest {
                     .network()
                     .cut(machines.get(i).address(), machines.get(i + 1).address());
         }
-        long mendAt = story.world.nowNanos() + Duration.ofSeconds(8).toNanos();
+        long healAt = story.world.nowNanos() + Duration.ofSeconds(8).toNanos();
         during("with pairs cut from each other", _ -> {
             assertThat(story.await(
                             Futures.all(machines.stream().map(this::statusOf).toList())))
                     .as("nobody is taken for dead")
                     .flatMap(Reply.Status::silent)
                     .isEmpty();
-            return story.world.nowNanos() >= mendAt;
+            return story.world.nowNanos() >= healAt;
         });
         story.cluster.heal();
         during("healing", Reply.Status::settled);
@@ -74,7 +74,7 @@ class ScaleTest {
         long frozenAt = story.world.nowNanos();
         Set<String> frozen = tenth.stream().map(Machine::address).collect(Collectors.toSet());
         story.until(() -> story.cluster.auditors().history().manifests().stream()
-                .noneMatch(manifest -> frozen.contains(manifest.claim().address())));
+                .noneMatch(state -> frozen.contains(state.claim().address())));
         Duration replaced = Duration.ofNanos(story.world.nowNanos() - frozenAt);
         System.out.println("the frozen were replaced after " + replaced);
         assertThat(replaced).isLessThan(Duration.ofSeconds(3));

@@ -61,7 +61,7 @@ class SegmentsTest {
 
     @Test
     void aWriteBeyondATakeoversLinkIsNeverReadAndIsTrimmed() {
-        String stray = story.manifest().keyAt(story.manifest().position() + 2);
+        String stray = story.state().keyAt(story.state().position() + 2);
         holdNextPosition();
         appendAroundAHole();
         story.client.host().kill();
@@ -78,7 +78,7 @@ class SegmentsTest {
     @Test
     void aDeposedOwnerProvesNothingByAWriteThatIsStoredBeyondTheLink() {
         story.estrange(owner);
-        String beyond = story.manifest().keyAt(story.manifest().position() + 2);
+        String beyond = story.state().keyAt(story.state().position() + 2);
         var lost = holdNextPosition();
         story.awaitOwnerOtherThan(owner);
 
@@ -109,7 +109,7 @@ class SegmentsTest {
     /** The write that landed last is the first that winding back takes, and need not be among the last two of the log. */
     @Test
     void anOwnerNoticesThatTheStoreHasLostAWriteWhichLandedOutOfTurn() {
-        String key = story.manifest().keyAt(story.manifest().position() + 1);
+        String key = story.state().keyAt(story.state().position() + 1);
         var late = holdNextPosition();
         var appends = appendAroundAHole();
         late.lift();
@@ -131,14 +131,14 @@ class SegmentsTest {
     }
 
     private Rule<StoreRequest, Fate> holdNextPosition() {
-        String next = story.manifest().keyAt(story.manifest().position() + 1);
+        String next = story.state().keyAt(story.state().position() + 1);
         return story.hold(
                 sentBy(owner).and(request -> request.puts() && request.key().equals(next)));
     }
 
     /** Two appends, of which only the second is stored so far. */
     private List<CompletableFuture<?>> appendAroundAHole() {
-        String second = story.manifest().keyAt(story.manifest().position() + 2);
+        String second = story.state().keyAt(story.state().position() + 2);
         CompletableFuture<?> first = writer.append(2);
         story.world.runFor(Duration.ofMillis(150));
         List<CompletableFuture<?>> appends = List.of(first, writer.append(3));

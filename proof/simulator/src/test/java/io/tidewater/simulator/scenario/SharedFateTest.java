@@ -65,7 +65,7 @@ class SharedFateTest {
     @Test
     void aSealThatTheStoreNeverTakesHoldsUpNoAppendOfTheSameClientToTheSameNode() {
         try (var story = new Story(Story.hasty().shards(12), 1)) {
-            ShardId lost = story.manifest().shard();
+            ShardId lost = story.state().shard();
             Machine owner = story.owner();
             var neighbour = new TableName("shop", firstOf("table", name -> {
                 var table = new TableName("shop", name);
@@ -108,7 +108,7 @@ class SharedFateTest {
                 story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(3)));
                 assertEndsWithinSeconds(story, story.newClient().checkpoint(table), 5);
             }
-            assertThat(story.manifest().tablets())
+            assertThat(story.state().tablets())
                     .anyMatch(tablet -> tablet.definition().folderSalt() != null);
         }
     }
@@ -117,7 +117,7 @@ class SharedFateTest {
     @ValueSource(booleans = {true, false})
     void passesThatWaitForALostLogKeepNoOtherShardsOutOfThePool(boolean overlapCommits) {
         try (var story = new Story(cramped().workers(3).overlapCommits(overlapCommits), 1)) {
-            ShardId lost = story.manifest().shard();
+            ShardId lost = story.state().shard();
             List<TableName> unlucky = fill(story, 80, table -> lost.contains(HashSpace.positionOf(table, 0)));
             TableName sound = fill(story, 1, table -> !lost.contains(HashSpace.positionOf(table, 0)))
                     .getFirst();

@@ -24,10 +24,10 @@ class ShortMemoryTest {
     @Test
     void belowHalfOfTheMemoryAPackWaitsForItsInterval() {
         story.write(1);
-        story.until(() -> !story.manifest().holdings().packs().isEmpty());
+        story.until(() -> !story.state().packReferences().packs().isEmpty());
         var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
         story.write(33);
-        assertThat(story.manifest().holdings().loggedBytes()).isBetween(MEMORY_BYTES / 3, MEMORY_BYTES / 2);
+        assertThat(story.state().packReferences().loggedBytes()).isBetween(MEMORY_BYTES / 3, MEMORY_BYTES / 2);
 
         story.pass(PACK_INTERVAL_SECONDS * 3 / 4);
         assertThat(packs.hits()).isZero();
@@ -39,12 +39,12 @@ class ShortMemoryTest {
     @Test
     void pastHalfOfItAPackIsMadeEarlyHoweverBusyTheProcessorsAre() {
         story.write(1);
-        story.until(() -> !story.manifest().holdings().packs().isEmpty());
+        story.until(() -> !story.state().packReferences().packs().isEmpty());
         var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
         story.cluster.starveChores();
 
         story.write(45);
-        assertThat(story.manifest().holdings().loggedBytes()).isBetween(MEMORY_BYTES / 2 + 1, MEMORY_BYTES * 2 / 3);
+        assertThat(story.state().packReferences().loggedBytes()).isBetween(MEMORY_BYTES / 2 + 1, MEMORY_BYTES * 2 / 3);
         story.pass(PACK_INTERVAL_SECONDS / 4);
 
         assertThat(packs.hits()).isPositive();
@@ -78,11 +78,11 @@ class ShortMemoryTest {
         var packs = story.hold(Story.uploading(".pack"));
         story.write(25);
         story.write(63);
-        var shard = story.manifest().shard();
+        var shard = story.state().shard();
 
         var split = story.client.router().call(new Call.SplitShard(shard.start(), shard.name()));
         story.pass(5);
-        assertThat(story.manifest().shard()).isEqualTo(shard);
+        assertThat(story.state().shard()).isEqualTo(shard);
 
         packs.lift();
         story.await(split);

@@ -17,7 +17,7 @@ class SlowMoveTest {
     void aQuietLogOutlivesTheBucketThatItLeftThoughItsFirstWriteWasSlow() {
         var store = story.cluster.store();
         story.pass(30);
-        int left = store.bucketOf(story.manifest().folder().log());
+        int left = store.bucketOf(story.state().folder().log());
         var slow = store.delay(request -> store.bucketOf(request.key()) == left, Duration.ofSeconds(2));
         var first = story.hold(request -> request.verb() == StoreRequest.Verb.PUT_IF_ABSENT
                 && request.key().contains("/in-"));

@@ -13,7 +13,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
@@ -42,15 +42,15 @@ class SpareEvidenceTest {
     @Test
     void aLostFolderIsRefusedThoughItsRowsWereOnlyInTheLog() {
         story.write(5);
-        String shard = story.manifest().shard().name();
+        String shard = story.state().shard().name();
         assertRefusedWithout(key -> key.startsWith(Keys.SHARDS + shard) || key.startsWith(Keys.UPLOADS + shard));
     }
 
     @Test
     void aLostFolderIsRefusedInAStoreThatHasNoSpareMarks() {
         story.write(5);
-        story.until(() -> !story.manifest().holdings().packs().isEmpty());
-        String shard = story.manifest().shard().name();
+        story.until(() -> !story.state().packReferences().packs().isEmpty());
+        String shard = story.state().shard().name();
         assertRefusedWithout(key -> key.startsWith(Keys.SHARDS + shard) || key.startsWith(Keys.MIRRORS));
     }
 
@@ -100,7 +100,7 @@ class SpareEvidenceTest {
                 .call(new Call.SplitShard(ShardId.parse("001", 2).start(), "001")));
         story.pass(1);
         records.stopMatching();
-        Manifest child = story.cluster.auditors().history().manifestOf(table, 0);
+        ShardState child = story.cluster.auditors().history().manifestOf(table, 0);
         assertThat(child.fences())
                 .hasSize((int) (child.position() - child.fences().getFirst() + 1));
         cut(1, fate);
@@ -117,7 +117,7 @@ class SpareEvidenceTest {
         TableName table = createInUpperChildOf("001");
         Client.Writer writer = story.await(story.client.open(table, "earlier"));
         story.await(writer.append(1));
-        Manifest child = story.cluster.auditors().history().manifestOf(table, 0);
+        ShardState child = story.cluster.auditors().history().manifestOf(table, 0);
         long end = child.position();
         assertThat(new LostLog(story.cluster).accept(child.shard(), end - 1, end, end))
                 .isTrue();
@@ -210,7 +210,7 @@ class SpareEvidenceTest {
     }
 
     private void assertRefusedWithout(Predicate<String> isLost) {
-        String shard = story.manifest().shard().name();
+        String shard = story.state().shard().name();
         story.cluster.machines().forEach(machine -> story.await(machine.stop()));
         Map<String, byte[]> lost = new HashMap<>(story.cluster.store().objects());
         lost.keySet().removeIf(isLost.negate());

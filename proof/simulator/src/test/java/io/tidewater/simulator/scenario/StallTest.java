@@ -10,7 +10,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.memory.Budget;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
@@ -119,7 +119,7 @@ class StallTest {
     @Test
     void aLogThatCannotBeTrimmed() {
         try (var story = new Story()) {
-            String snapshots = Keys.snapshotsOf(story.manifest().shard());
+            String snapshots = Keys.snapshotsOf(story.state().shard());
             var refusal = story.when(request -> request.puts() && request.key().startsWith(snapshots), Fate.FAILS);
             story.write(3);
             story.pass(120);

@@ -8,7 +8,7 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters.Count;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a shard's heir has read before its owner dies. */
+/** What a shard's standby has read before its owner dies. */
 class StandbyTest {
     @AutoClose
     final Story story = new Story();
@@ -31,10 +31,9 @@ class StandbyTest {
     }
 
     @Test
-    void theHeirMergesWithoutReadingASnapshotOrAPack() {
+    void theStandbyMergesWithoutReadingASnapshotOrAPack() {
         assertThat(story.count(Count.PACKS_MIRRORED)).isPositive();
-        var reads =
-                story.hold(reading(Keys.snapshotsOf(story.manifest().shard())).or(reading(".pack")));
+        var reads = story.hold(reading(Keys.snapshotsOf(story.state().shard())).or(reading(".pack")));
         story.restartOwner();
         story.checkpoint();
         assertThat(reads.hits()).isZero();
@@ -45,10 +44,10 @@ class StandbyTest {
     @Test
     void aPackThatIsMergedAtOnceIsNotCopied() {
         long copied = story.count(Count.PACKS_MIRRORED);
-        int packs = story.manifest().holdings().packs().size();
+        int packs = story.state().packReferences().packs().size();
 
         story.write(5);
-        story.until(() -> story.manifest().holdings().packs().size() > packs);
+        story.until(() -> story.state().packReferences().packs().size() > packs);
         story.pass(1);
         story.checkpoint();
         story.pass(10);
@@ -64,7 +63,7 @@ class StandbyTest {
         story.when(
                 request -> request.puts()
                         && request.key()
-                                .startsWith(Keys.snapshotsOf(story.manifest().shard()))
+                                .startsWith(Keys.snapshotsOf(story.state().shard()))
                         && snapshots.add(Snapshot.decode(request.key(), request.bytes())),
                 Fate.SUCCEEDS);
 
@@ -75,18 +74,20 @@ class StandbyTest {
         story.pass(2);
 
         assertThat(snapshots)
-                .flatMap(saved ->
-                        new Manifest(saved).named(Story.ORDERS, 0).generations().unmerged())
+                .flatMap(saved -> new ShardState(saved)
+                        .named(Story.ORDERS, 0)
+                        .generations()
+                        .unmerged())
                 .flatMap(Generation::logged)
                 .isNotEmpty()
                 .allMatch(Generation.LoggedRows::leftOut);
     }
 
     @Test
-    void anHeirThatHasFallenBehindTheTrimmingLosesNothing() {
+    void aStandbyThatHasFallenBehindTheTrimmingLosesNothing() {
         Machine old = story.owner();
         var reads = story.hold(
-                sentBy(old).negate().and(reading(Keys.logOf(story.manifest().shard()))));
+                sentBy(old).negate().and(reading(Keys.logOf(story.state().shard()))));
         story.write(5);
         story.cleanUp();
         story.write(5);
@@ -113,17 +114,17 @@ class StandbyTest {
     }
 
     @Test
-    void aNodeThatIsNeitherOwnerNorHeirAnyMoreEvictsTheShardsPacks() {
-        String pack = story.manifest().holdings().packs().getFirst().key();
+    void aNodeThatIsNeitherOwnerNorStandbyAnyMoreEvictsTheShardsPacks() {
+        String pack = story.state().packReferences().packs().getFirst().key();
         Machine old = story.freezeOwner();
         assertThat(old.disk().holds(pack)).isTrue();
 
-        // A node that cannot reach the store is nobody's heir.
+        // A node that cannot reach the store is nobody's standby.
         story.when(sentBy(old), Fate.FAILS);
         old.wake();
         story.pass(60);
 
-        assertThat(story.manifest().holdings().packs().getFirst().key()).isEqualTo(pack);
+        assertThat(story.state().packReferences().packs().getFirst().key()).isEqualTo(pack);
         assertThat(story.owner()).isNotEqualTo(old);
         assertThat(old.disk().holds(pack)).isFalse();
     }

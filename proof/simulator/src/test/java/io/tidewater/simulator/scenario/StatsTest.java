@@ -169,7 +169,7 @@ class StatsTest {
 
         var top = (Reply.Top) story.await(story.ask(story.peersOf(owner).getFirst(), new Call.Top(null, 5)));
 
-        assertThat(top.unanswered()).contains(story.manifest().shard().name()).hasSizeLessThan(6);
+        assertThat(top.unanswered()).contains(story.state().shard().name()).hasSizeLessThan(6);
     }
 
     private void assertRows(long all, long pending) {

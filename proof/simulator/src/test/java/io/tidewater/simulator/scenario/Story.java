@@ -11,7 +11,7 @@ import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Settings;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
@@ -140,7 +140,7 @@ final class Story implements AutoCloseable {
         return await(newClient().scan(ORDERS, true));
     }
 
-    Manifest manifest() {
+    ShardState state() {
         return cluster.auditors().history().manifestOf(ORDERS, 0);
     }
 
@@ -209,13 +209,10 @@ final class Story implements AutoCloseable {
 
     /** Writes one more row, and runs until the log is trimmed past its present end and everything that can be deleted has been. */
     void cleanUp() {
-        long end = manifest().position();
+        long end = state().position();
         writeTo(0, 1);
-        until(() -> cluster.auditors()
-                        .history()
-                        .newestSnapshotOf(manifest().shard())
-                        .orElse(0L)
-                > end);
+        until(() ->
+                cluster.auditors().history().newestSnapshotOf(state().shard()).orElse(0L) > end);
         ending.awaitCleanBucket();
         pass(5);
     }

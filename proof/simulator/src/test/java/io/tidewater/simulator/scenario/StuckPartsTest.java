@@ -24,10 +24,10 @@ class StuckPartsTest {
     void partsThatWaitForADeadBucketLeaveRoomForOtherTables() {
         story.cluster.store().addBucket();
         story.pass(15);
-        int sound = bucketOf(story.manifest().folder().log());
+        int sound = bucketOf(story.state().folder().log());
         Map<Boolean, List<TableDefinition>> isSound = IntStream.range(0, 60)
                 .mapToObj(n -> story.await(story.client.createTable(new TableName("shop", "t" + n), 1)))
-                .collect(Collectors.partitioningBy(table -> bucketOf(story.manifest()
+                .collect(Collectors.partitioningBy(table -> bucketOf(story.state()
                                 .named(table.name(), 0)
                                 .home()
                                 .base()

@@ -139,8 +139,7 @@ class TransactionTest {
         story.await(story.client
                 .router()
                 .call(new Call.SplitShard(
-                        HashSpace.positionOf(ORDERS, 0),
-                        story.manifest().shard().name())));
+                        HashSpace.positionOf(ORDERS, 0), story.state().shard().name())));
         story.write(1);
         story.pass(5);
         story.restartOwner();
@@ -205,14 +204,14 @@ class TransactionTest {
         try (var quiet = new Story(Story.hasty().packInterval(Duration.ofDays(1)), 1)) {
             quiet.await(Holder.open(quiet.cluster, quiet.client, ORDERS, "job").thenCompose(last -> last.commit(1)));
             quiet.pass(5);
-            long before = quiet.manifest().position();
+            long before = quiet.state().position();
             var uploads =
                     quiet.when(request -> request.puts() && request.key().startsWith(Keys.UPLOADS), Fate.SUCCEEDS);
 
             quiet.await(Holder.open(quiet.cluster, quiet.newClient(), ORDERS, "job")
                     .thenCompose(next -> next.commit(SMALL)));
 
-            assertThat(quiet.manifest().position() - before).isEqualTo(2);
+            assertThat(quiet.state().position() - before).isEqualTo(2);
             assertThat(uploads.hits()).isZero();
         }
     }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
@@ -130,7 +130,7 @@ class UndoneCallsTest {
         machine.start();
     }
 
-    private Manifest manifestOf(int tablet) {
+    private ShardState manifestOf(int tablet) {
         return story.cluster.auditors().history().manifestOf(ORDERS, tablet);
     }
 

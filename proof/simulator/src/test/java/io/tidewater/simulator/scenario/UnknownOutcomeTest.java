@@ -33,7 +33,7 @@ class UnknownOutcomeTest {
         Client.Writer first = story.open("first");
         Client.Writer second = story.open("second");
         story.pass(5);
-        String position = story.manifest().keyAt(story.manifest().position() + 1);
+        String position = story.state().keyAt(story.state().position() + 1);
         var failing = story.when(
                 sentBy(story.owner()).and(put -> put.puts() && put.key().equals(position)), Fate.FAILS);
         var blocked = first.append(5);
@@ -55,7 +55,7 @@ class UnknownOutcomeTest {
 
     @Test
     void logIsNotTrimmedBeforeItsSnapshotIsStored() {
-        String snapshots = Keys.snapshotsOf(story.manifest().shard());
+        String snapshots = Keys.snapshotsOf(story.state().shard());
         var failing = story.when(request -> request.puts() && request.key().startsWith(snapshots), Fate.FAILS);
         story.write(5);
         story.untilHit(failing);
@@ -122,7 +122,7 @@ class UnknownOutcomeTest {
     void oneClaimantWinsAfterAllWereRefusedWithNothingStored() {
         story.write(5);
         story.pass(5);
-        long end = story.manifest().position();
+        long end = story.state().position();
         var conflicts = story.when(story.logging(LogRecord.Claim.class), Fate.FAILS);
         Machine old = story.owner();
         old.kill();
@@ -131,7 +131,7 @@ class UnknownOutcomeTest {
         conflicts.lift();
         story.awaitOwnerOtherThan(old);
 
-        assertThat(story.manifest().position()).isEqualTo(end + 1);
+        assertThat(story.state().position()).isEqualTo(end + 1);
         assertThat(story.rows()).isEqualTo(5);
     }
 
@@ -166,7 +166,7 @@ class UnknownOutcomeTest {
         Client other = story.newClient();
         story.await(other.open(ORDERS, "job"));
         for (int splits = 0; splits < 2; splits++) {
-            var shard = story.manifest().shard();
+            var shard = story.state().shard();
             story.await(other.router().call(new Call.SplitShard(shard.start(), shard.name())));
         }
         assertThat(story.rows()).isEqualTo(5);

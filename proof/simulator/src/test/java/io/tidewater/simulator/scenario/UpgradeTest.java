@@ -12,7 +12,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters.Count;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
@@ -67,7 +67,7 @@ class UpgradeTest {
 
     @Test
     void everyLogEndsInTheNewFormatBeforeAnyNodeServesEvenAChildsThatNobodyHadClaimed() {
-        Manifest parent = story.manifest();
+        ShardState parent = story.state();
         Machine owner = story.owner();
         var childrensFirstWrites = story.when(
                 request -> request.puts()
@@ -163,7 +163,7 @@ class UpgradeTest {
         return status.nodes().stream().map(NodeStatus::address).toList();
     }
 
-    private List<Manifest> logs() {
+    private List<ShardState> logs() {
         return story.cluster.auditors().history().manifests();
     }
 

@@ -11,7 +11,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
@@ -188,7 +188,7 @@ class WokenChildTest {
         late.forEach(bucket::put);
     }
 
-    private Manifest child() {
+    private ShardState child() {
         return story.cluster.auditors().history().manifestOf(TABLE, 0);
     }
 

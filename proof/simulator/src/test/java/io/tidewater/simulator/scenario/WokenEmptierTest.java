@@ -27,7 +27,7 @@ class WokenEmptierTest {
     private final Story story = new Story();
 
     private final Bucket bucket = story.cluster.store().direct();
-    private final String list = TrashKey.key(story.manifest().shard(), 0, 0, 0, 1);
+    private final String list = TrashKey.key(story.state().shard(), 0, 0, 0, 1);
     private final String permit = TrashKey.permitFor(list).orElseThrow();
 
     @Test

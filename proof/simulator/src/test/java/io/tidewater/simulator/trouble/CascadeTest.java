@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class CascadeTest {
     private static final int NODES = 12;
 
-    /** Long enough for a node that is set aside to come back. */
+    /** Long enough for a node that is drained to come back. */
     private static final int END = Rig.START + 60;
 
     @Test
@@ -24,9 +24,9 @@ class CascadeTest {
 
         Figures figures = rig.runUntil(END, () -> rig.load.multiply(2, END));
 
-        System.out.println(rig.timesSetAside() + " set aside");
+        System.out.println(rig.timesDrained() + " set aside");
         assertSoftly(limits -> {
-            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isLessThan(NODES / 3);
+            limits.assertThat(rig.timesDrained()).as("nodes set aside").isLessThan(NODES / 3);
             limits.assertThat(figures.events().takeovers()).as("takeovers").isLessThan(40);
             limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.95);
         });
@@ -42,7 +42,7 @@ class CascadeTest {
                 .forEach(bucket -> rig.cluster.store().linkOf(bucket).narrowTo(halfALog)));
 
         assertSoftly(limits -> {
-            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
+            limits.assertThat(rig.timesDrained()).as("nodes set aside").isZero();
             limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.95);
         });
     }
@@ -54,7 +54,7 @@ class CascadeTest {
         Figures figures = restartAThird(rig);
 
         assertSoftly(limits -> {
-            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
+            limits.assertThat(rig.timesDrained()).as("nodes set aside").isZero();
             limits.assertThat(figures.backIn()).as("back in").isFinite();
         });
     }
@@ -78,7 +78,7 @@ class CascadeTest {
         });
 
         assertSoftly(limits -> {
-            limits.assertThat(rig.timesSetAside()).as("nodes set aside").isZero();
+            limits.assertThat(rig.timesDrained()).as("nodes set aside").isZero();
             limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(40);
         });
     }

@@ -194,7 +194,7 @@ final class Rig {
                         .sum();
     }
 
-    long timesSetAside() {
+    long timesDrained() {
         return world.coverage().timesOf("logged: node {} cannot keep up while others can, so its shards move: {}");
     }
 

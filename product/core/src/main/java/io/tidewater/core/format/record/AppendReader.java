@@ -8,7 +8,7 @@ import io.tidewater.api.table.TableName;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads an append's array field by field. An heir reads every one, and by reflection that takes two or three times as long. */
+/** Reads an append's array field by field. A standby reads every one, and by reflection that takes two or three times as long. */
 final class AppendReader extends JsonDeserializer<LogRecord.Append> {
     @Override
     public LogRecord.Append deserialize(JsonParser in, DeserializationContext context) throws IOException {

@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Filed.class, name = "filed"),
     @JsonSubTypes.Type(value = LogRecord.Swept.class, name = "swept"),
     @JsonSubTypes.Type(value = LogRecord.Released.class, name = "released"),
-    @JsonSubTypes.Type(value = LogRecord.Ration.class, name = "ration")
+    @JsonSubTypes.Type(value = LogRecord.Quota.class, name = "ration")
 })
 public sealed interface LogRecord {
     /** The only record of an object that is never deleted, and after which its segment holds nothing. */
@@ -368,7 +368,7 @@ public sealed interface LogRecord {
             String name, long commits, long rows, @Nullable String cursor, boolean stopped) {}
 
     /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
-    record Ration(@Nullable Long bytes) implements LogRecord {}
+    record Quota(@Nullable Long bytes) implements LogRecord {}
 
     /** So many rows were removed, for the delete that made this cut if there is one. */
     record Removed(@Nullable String cut, long rows) {}

@@ -1,6 +1,7 @@
 package io.tidewater.core.format.snapshot;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation the same in every shard, and new after each accepted loss. Calls between shards carry it
  * @param promisedUntilMillis no receipt that any owner has given lasts longer
- * @param ration see {@link LogRecord.Ration}
+ * @param quota see {@link LogRecord.Quota}
  * @param fences the positions of links and of a split, which trimming must leave
  * @param chain absent before format 3
  * @param tombstones the ids of the tables that were dropped last
@@ -36,12 +37,12 @@ public record Snapshot(
         boolean split,
         long writtenAtMillis,
         @Nullable Long promisedUntilMillis,
-        @Nullable Long ration,
+        @JsonProperty("ration") @Nullable Long quota,
         List<Long> fences,
         Chain chain,
         List<Link> lineage,
         List<String> tombstones,
-        List<InheritedPacks> estates,
+        @JsonProperty("estates") List<InheritedPacks> inheritedPacks,
         List<UploadEpoch> uploads,
         List<String> garbagePacks,
         List<String> garbageFiles,
@@ -71,8 +72,8 @@ public record Snapshot(
      * Stands in for a split shard's last state once both children have snapshots. It stays for ever, because a node that
      * found no snapshot would take the trimmed log for a new one.
      */
-    public static Snapshot marker(InheritedPacks estate) {
-        return bare(estate.ancestor(), estate.position() + 1, true, estate.fences(), estate.chain());
+    public static Snapshot marker(InheritedPacks inherited) {
+        return bare(inherited.ancestor(), inherited.position() + 1, true, inherited.fences(), inherited.chain());
     }
 
     private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences, Chain chain) {
@@ -82,13 +83,13 @@ public record Snapshot(
     }
 
     /** Whether this is a split shard's last state, from which its children start. */
-    public boolean canBequeath() {
+    public boolean canPassOn() {
         return split && claim != null;
     }
 
     /** A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both take the ledger, since each must look for orphans in its own tables' folders. */
     public Snapshot childState(ShardId child) {
-        boolean heir = child.start() == shard.start();
+        boolean inherits = child.start() == shard.start();
         List<SavedTablet> own = tablets.stream()
                 .filter(tablet -> child.contains(HashSpace.positionOf(tablet.table(), tablet.index())))
                 .toList();
@@ -102,15 +103,15 @@ public record Snapshot(
                 false,
                 writtenAtMillis,
                 promisedUntilMillis,
-                ration,
+                quota,
                 List.of(),
                 Chain.UNLINKED,
                 lineage,
                 tombstones,
-                heir ? estates : List.of(),
+                inherits ? inheritedPacks : List.of(),
                 uploads,
-                heir ? garbagePacks : List.of(),
-                heir ? garbageFiles : List.of(),
+                inherits ? garbagePacks : List.of(),
+                inherits ? garbageFiles : List.of(),
                 packs,
                 schemas,
                 own,
@@ -128,12 +129,12 @@ public record Snapshot(
                 split,
                 writtenAtMillis,
                 promisedUntilMillis,
-                ration,
+                quota,
                 fences,
                 chain(),
                 lineage,
                 tombstones,
-                estates,
+                inheritedPacks,
                 uploads,
                 garbagePacks,
                 garbageFiles,

@@ -38,12 +38,12 @@ public final class Failures {
         return String.valueOf(cause.getMessage());
     }
 
-    /** Like {@link #report(String, Throwable)}, and the cause is kept until {@link #mended}, in case the tablet stalls. */
+    /** Like {@link #report(String, Throwable)}, and the cause is kept until {@link #recovered}, in case the tablet stalls. */
     public void report(String work, Tablet tablet, Throwable failure) {
         causes.put(tablet, report(work, failure));
     }
 
-    public void mended(Tablet tablet) {
+    public void recovered(Tablet tablet) {
         causes.remove(tablet);
     }
 

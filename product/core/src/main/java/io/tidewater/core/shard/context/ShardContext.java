@@ -8,14 +8,14 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
-import io.tidewater.core.port.Landmarks;
+import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.state.Agenda;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.store.Due;
@@ -32,7 +32,7 @@ import java.util.function.Supplier;
  */
 @SuppressWarnings("UndefinedEquals") // Futures are keys by identity.
 public final class ShardContext {
-    private final Manifest manifest;
+    private final ShardState state;
     private final ShardLog log;
     private final Uploads uploads;
     private final Environment env;
@@ -47,42 +47,42 @@ public final class ShardContext {
     private final Set<CompletableFuture<?>> inThisBucket = new LinkedHashSet<>();
 
     public ShardContext(
-            Manifest manifest,
+            ShardState state,
             Environment env,
             Settings settings,
             Counters counters,
             Caller caller,
             Stalls stalls,
             Supplier<Duration> gather) {
-        this.manifest = manifest;
-        this.log = new ShardLog(manifest, env, counters, settings.retention(), gather);
-        this.uploads = new Uploads(manifest, env.store());
+        this.state = state;
+        this.log = new ShardLog(state, env, counters, settings.retention(), gather);
+        this.uploads = new Uploads(state, env.store());
         this.env = env;
         this.settings = settings;
         this.logStall = timing().logStall();
         this.counters = counters;
         this.caller = caller;
         this.stalls = stalls;
-        this.failures = new Failures(manifest.shard(), log);
+        this.failures = new Failures(state.shard(), log);
         log.onClose(() -> List.copyOf(calls).forEach(call -> call.cancel(false)));
         log.onMove(() ->
-                List.copyOf(inThisBucket).forEach(work -> work.completeExceptionally(new LogMoved(manifest.shard()))));
-        this.chores = new Chores(manifest.shard(), env.loop(), log, stalls, failures);
-        log.onApplied(this::keepLandmark);
+                List.copyOf(inThisBucket).forEach(work -> work.completeExceptionally(new LogMoved(state.shard()))));
+        this.chores = new Chores(state.shard(), env.loop(), log, stalls, failures);
+        log.onApplied(this::keepWrittenPosition);
     }
 
     /** A fence acknowledges nothing, and may have landed where the log had been trimmed. */
-    private void keepLandmark() {
-        String origin = manifest.origin();
-        if (origin != null && !manifest.endsWithFence()) {
-            long position = manifest.position();
-            env().landmarks()
-                    .keep(new Landmarks.Landmark(
-                            manifest.shard().name(),
-                            manifest.keyAt(position),
+    private void keepWrittenPosition() {
+        String origin = state.origin();
+        if (origin != null && !state.endsWithFence()) {
+            long position = state.position();
+            env().writtenPositions()
+                    .keep(new WrittenPositions.WrittenPosition(
+                            state.shard().name(),
+                            state.keyAt(position),
                             position,
-                            manifest.writtenAtMillis(),
-                            manifest.incarnation(),
+                            state.writtenAtMillis(),
+                            state.incarnation(),
                             origin));
         }
     }
@@ -91,13 +91,13 @@ public final class ShardContext {
     public long commitTimeMillis() {
         long own = env().loop().wallMillis();
         return env().store()
-                .storeTime(manifest.folder().log())
+                .storeTime(state.folder().log())
                 .map(time -> time.nearestTo(own))
                 .orElse(own);
     }
 
-    public Manifest manifest() {
-        return manifest;
+    public ShardState state() {
+        return state;
     }
 
     public ShardLog log() {
@@ -140,7 +140,7 @@ public final class ShardContext {
 
     /** A new agenda for one chore, which follows the log. */
     public Agenda newAgenda() {
-        var agenda = new Agenda(manifest);
+        var agenda = new Agenda(state);
         log.onApplied(agenda::noteChanges);
         return agenda;
     }
@@ -210,8 +210,8 @@ public final class ShardContext {
      * shard would look served while the successor's rows lay unmerged. That claim is at the next position for ever.
      */
     public CompletableFuture<Void> lookForSuccessor() {
-        long next = manifest.position() + 1;
-        return resume(env.store().find(manifest.keyAt(next)))
+        long next = state.position() + 1;
+        return resume(env.store().find(state.keyAt(next)))
                 .thenCompose(found -> found.isPresent() && log.nextUnsent() == next
                         ? log.barrier(ShardLog.Pace.GATHER)
                         : Futures.done());

@@ -4,7 +4,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.UploadLedger;
 import io.tidewater.store.Buckets;
@@ -28,30 +28,30 @@ public final class Uploads {
 
     private final String uploadsOfEpoch;
     private final UploadLedger ledger;
-    private final Manifest manifest;
+    private final ShardState state;
     private final ObjectStore store;
     private final Set<Long> active = new HashSet<>();
     private final Map<Long, UploadId> open = new TreeMap<>();
     private long next;
 
-    public Uploads(Manifest manifest, ObjectStore store) {
-        this.uploadsOfEpoch = Keys.uploadsOf(manifest.shard(), manifest.epoch());
-        this.ledger = manifest.ledger();
-        this.manifest = manifest;
+    public Uploads(ShardState state, ObjectStore store) {
+        this.uploadsOfEpoch = Keys.uploadsOf(state.shard(), state.epoch());
+        this.ledger = state.ledger();
+        this.state = state;
         this.store = store;
     }
 
     /**
      * Runs work that uploads objects and commits them. Its future must complete on the loop, and not before every record
-     * that names the lot has been applied or the log has closed.
+     * that names the upload id has been applied or the log has closed.
      */
-    public <T> CompletableFuture<T> withLot(Function<UploadId, CompletableFuture<T>> work) {
-        return withLot(manifest.folder().uploads(manifest.epoch()), work);
+    public <T> CompletableFuture<T> withUploadId(Function<UploadId, CompletableFuture<T>> work) {
+        return withUploadId(state.folder().uploads(state.epoch()), work);
     }
 
     /** The same for a table's files. The table has a tablet here, or the work first logs that it is being created. */
-    public <T> CompletableFuture<T> withLot(TableDefinition table, Function<UploadId, CompletableFuture<T>> work) {
-        return withLot(TableFolders.uploadsIn(folderOf(table), uploadsOfEpoch), work);
+    public <T> CompletableFuture<T> withUploadId(TableDefinition table, Function<UploadId, CompletableFuture<T>> work) {
+        return withUploadId(TableFolders.uploadsIn(folderOf(table), uploadsOfEpoch), work);
     }
 
     /** The bucket that the table's new files go to. */
@@ -67,30 +67,30 @@ public final class Uploads {
         if (buckets.inUse() == buckets.first()) {
             return current;
         }
-        Tablet home = manifest.named(table.name(), 0);
+        Tablet home = state.named(table.name(), 0);
         return home != null && home.home().base().metadataKey().startsWith(current)
                 ? current
                 : folders.lastThatWorks(
                         buckets, bucket -> store.silences().get(bucket).compareTo(LOST) < 0);
     }
 
-    private <T> CompletableFuture<T> withLot(String uploads, Function<UploadId, CompletableFuture<T>> work) {
-        var lot = new UploadId(next, Keys.upload(uploads, next++));
-        open.put(lot.number(), lot);
-        active.add(lot.number());
-        return Futures.completed(lot).thenCompose(work).whenComplete((_, _) -> {
-            active.remove(lot.number());
-            if (ledger.isSettled(lot.number())) {
-                open.remove(lot.number());
+    private <T> CompletableFuture<T> withUploadId(String uploads, Function<UploadId, CompletableFuture<T>> work) {
+        var uploadId = new UploadId(next, Keys.upload(uploads, next++));
+        open.put(uploadId.number(), uploadId);
+        active.add(uploadId.number());
+        return Futures.completed(uploadId).thenCompose(work).whenComplete((_, _) -> {
+            active.remove(uploadId.number());
+            if (ledger.isSettled(uploadId.number())) {
+                open.remove(uploadId.number());
             }
         });
     }
 
-    /** The lots that were given out, are not in the ledger, and can no longer be committed. */
+    /** The upload ids that were given out, are not in the ledger, and can no longer be committed. */
     public List<UploadId> abandoned() {
         open.keySet().removeIf(ledger::isSettled);
         return open.values().stream()
-                .filter(lot -> !active.contains(lot.number()))
+                .filter(uploadId -> !active.contains(uploadId.number()))
                 .toList();
     }
 }

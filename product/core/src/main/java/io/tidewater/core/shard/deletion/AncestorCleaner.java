@@ -19,27 +19,27 @@ public final class AncestorCleaner {
     }
 
     public void start() {
-        if (!context.manifest().estates().isEmpty()) {
+        if (!context.state().inheritedPacks().isEmpty()) {
             context.chores()
                     .repeat(
                             context.settings().sweepInterval(),
-                            () -> Futures.allOf(context.manifest().estates().stream()
-                                    .map(estate ->
-                                            settle(estate, estate.ancestor().start()))
+                            () -> Futures.allOf(context.state().inheritedPacks().stream()
+                                    .map(inherited -> settle(
+                                            inherited, inherited.ancestor().start()))
                                     .toArray(CompletableFuture[]::new)));
         }
     }
 
     /** A shard stores its first snapshot before its first claim, so any answer shows that it has one. */
-    private CompletableFuture<Void> settle(InheritedPacks estate, long position) {
-        if (position < estate.ancestor().end()) {
+    private CompletableFuture<Void> settle(InheritedPacks inherited, long position) {
+        if (position < inherited.ancestor().end()) {
             return context.call(new Call.UsesPacks(
-                            position, estate.packs(), context.manifest().incarnation()))
-                    .thenCompose(answer -> answer.used() ? Futures.done() : settle(estate, answer.end()));
+                            position, inherited.packs(), context.state().incarnation()))
+                    .thenCompose(answer -> answer.used() ? Futures.done() : settle(inherited, answer.end()));
         }
         return new Trimmer(context.env(), context.counters())
-                .close(Snapshot.marker(estate))
+                .close(Snapshot.marker(inherited))
                 .thenCompose(_ -> context.log()
-                        .commit(new LogRecord.Released(estate.ancestor().name()), ShardLog.Pace.GATHER));
+                        .commit(new LogRecord.Released(inherited.ancestor().name()), ShardLog.Pace.GATHER));
     }
 }

@@ -50,7 +50,7 @@ public final class OrphanSweeper {
 
     private CompletableFuture<Void> round(Runnable onStep) {
         stepped = onStep;
-        return Futures.allOf(context.manifest().ledger().epochs().stream()
+        return Futures.allOf(context.state().ledger().epochs().stream()
                 .map(epoch ->
                         epoch.endedAtMillis() == null ? sweepOwn(epoch) : sweepEnded(epoch, epoch.endedAtMillis()))
                 .toArray(CompletableFuture[]::new));
@@ -69,7 +69,7 @@ public final class OrphanSweeper {
         return ripe.isEmpty()
                 ? Futures.done()
                 : sweep(
-                        ripe.stream().map(lot -> Garbage.allUnder(lot.keyPrefix())),
+                        ripe.stream().map(uploadId -> Garbage.allUnder(uploadId.keyPrefix())),
                         new LogRecord.Swept(
                                 epoch.uploads(),
                                 ripe.stream().map(Uploads.UploadId::number).toList(),
@@ -90,11 +90,11 @@ public final class OrphanSweeper {
     /** A table that has been dropped since is noted with this epoch or a later one. */
     private List<String> prefixesOf(UploadEpoch epoch) {
         Stream<TableFolders> tables = Stream.concat(
-                context.manifest().ledger().epochs().stream()
+                context.state().ledger().epochs().stream()
                         .dropWhile(earlier -> !earlier.uploads().equals(epoch.uploads()))
                         .flatMap(noted -> noted.creating().stream())
                         .map(creating -> new TableFolders(creating.folders())),
-                context.manifest().tablets().stream()
+                context.state().tablets().stream()
                         .filter(_ -> epoch.hadTablets())
                         .map(tablet -> TableFolders.of(tablet.definition())));
         return Stream.concat(

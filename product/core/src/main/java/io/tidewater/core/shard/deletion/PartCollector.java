@@ -41,7 +41,7 @@ public final class PartCollector {
     }
 
     public void start() {
-        context.manifest().tablets().forEach(this::watch);
+        context.state().tablets().forEach(this::watch);
     }
 
     /** Must be told of each home that has taken a batch. A shard that never has any runs no timer. */
@@ -69,7 +69,7 @@ public final class PartCollector {
 
     private Predicate<StagedBatch> expiry() {
         Duration kept = context.settings().partRetention();
-        if (context.env().store().storeTime(context.manifest().folder().log()).isPresent()) {
+        if (context.env().store().storeTime(context.state().folder().log()).isPresent()) {
             long oldest = context.commitTimeMillis() - kept.toMillis();
             return batch -> batch.stagedAtMillis() < oldest;
         }

@@ -59,7 +59,7 @@ public final class TrashCollector {
         this.context = context;
         this.lists = new TrashLists(context, this::delete);
         this.store = context.env().store();
-        this.shard = context.manifest().shard();
+        this.shard = context.state().shard();
         this.ages = new Ages(context.env().loop());
         Duration grace = new Timing(context.settings().failureTimeout()).storeTimeout();
         this.highWater = new HighWaterMarks(store, () -> context.env().loop().sleep(grace));
@@ -77,8 +77,8 @@ public final class TrashCollector {
     }
 
     private CompletableFuture<Void> file() {
-        List<String> packs = context.manifest().garbage().packs();
-        List<String> files = context.manifest().garbage().files();
+        List<String> packs = context.state().garbage().packs();
+        List<String> files = context.state().garbage().files();
         if (packs.isEmpty() && files.isEmpty()) {
             return Futures.done();
         }
@@ -86,8 +86,8 @@ public final class TrashCollector {
         long now = Math.max(context.env().loop().wallMillis(), context.commitTimeMillis());
         long retention = context.settings().retention().toMillis();
         long ownReadUntil = Math.max(now + retention, context.log().promisedUntilMillis());
-        long readUntil = Math.max(ownReadUntil, context.manifest().promisedUntilMillis());
-        long position = context.manifest().position();
+        long readUntil = Math.max(ownReadUntil, context.state().promisedUntilMillis());
+        long position = context.state().position();
         var listsByKey = new LinkedHashMap<String, List<String>>();
         add(listsByKey, packs, now + context.settings().packRetention().toMillis());
         files.stream()
@@ -108,7 +108,7 @@ public final class TrashCollector {
     private boolean isOwnUpload(String key) {
         return UploadKey.of(key)
                 .filter(origin -> origin.shard().equals(shard.name())
-                        && origin.epoch() == context.manifest().epoch())
+                        && origin.epoch() == context.state().epoch())
                 .isPresent();
     }
 
@@ -118,9 +118,9 @@ public final class TrashCollector {
                     TrashKey.key(
                             shard,
                             dueMillis,
-                            context.manifest().epoch(),
+                            context.state().epoch(),
                             filed++,
-                            context.manifest().position()),
+                            context.state().position()),
                     keys);
         }
     }

@@ -56,7 +56,7 @@ public final class Admission {
     private final Backpressure backpressure;
     private final OfferedLoad load;
     private final Throttles throttles;
-    private final Map<TabletRef, Line> lines = new LinkedHashMap<>();
+    private final Map<TabletRef, AppendQueue> lines = new LinkedHashMap<>();
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
@@ -69,12 +69,12 @@ public final class Admission {
         this.backpressure = backpressure;
         this.load = load;
         this.throttles = throttles;
-        context.log().onClose(() -> List.copyOf(lines.values()).forEach(Line::sendOn));
+        context.log().onClose(() -> List.copyOf(lines.values()).forEach(AppendQueue::sendOn));
     }
 
     /** Counts an append that has come, and says whether it has credit, with which it goes on at once. */
     public boolean arrived(Call.Append call, long position, int bytes) {
-        Line line = lines.isEmpty() ? null : lines.get(RowChecker.refOf(call));
+        AppendQueue line = lines.isEmpty() ? null : lines.get(RowChecker.refOf(call));
         boolean credited = line != null && line.redeem(call, bytes);
         load.offered(position, bytes);
         return credited;
@@ -87,7 +87,7 @@ public final class Admission {
      * @param bytes what its rows take in memory
      */
     public @Nullable CompletableFuture<Reply> enter(Call.Append call, int bytes, Tablet tablet, Sender sender) {
-        Line line = lines.isEmpty() ? null : lines.get(tablet.ref());
+        AppendQueue line = lines.isEmpty() ? null : lines.get(tablet.ref());
         if ((line == null || line.waiting.isEmpty())
                 && closedThrottleOf(call.table()) == null
                 && backpressure.obstacleFor(tablet, bytes) == null) {
@@ -101,7 +101,7 @@ public final class Admission {
     public CompletableFuture<Reply> ask(Call.Append stream, int bytes, CompletableFuture<?> over) {
         load.offered(stream.position(), bytes);
         var ask = new Waiter(stream.stream(), bytes, true, over::isDone);
-        Line line = lineOf(RowChecker.refOf(stream));
+        AppendQueue line = lineOf(RowChecker.refOf(stream));
         CompletableFuture<Reply> outcome = line.join(ask);
         over.thenRun(() -> line.withdraw(ask));
         return outcome;
@@ -143,7 +143,7 @@ public final class Admission {
     }
 
     public List<Wait> waits() {
-        List.copyOf(lines.values()).forEach(Line::forgetIfIdle);
+        List.copyOf(lines.values()).forEach(AppendQueue::forgetIfIdle);
         var byTable = new LinkedHashMap<TableName, Wait>();
         lines.values().stream()
                 .filter(line -> !line.waitsOnPurpose())
@@ -165,8 +165,8 @@ public final class Admission {
         return throttle != null && throttle.isClosed() ? throttle : null;
     }
 
-    private Line lineOf(TabletRef tablet) {
-        return lines.computeIfAbsent(tablet, Line::new);
+    private AppendQueue lineOf(TabletRef tablet) {
+        return lines.computeIfAbsent(tablet, AppendQueue::new);
     }
 
     /** A node that let nothing in would never write, and so never learn that it has lost its claim (rule R6). */
@@ -214,7 +214,7 @@ public final class Admission {
         }
     }
 
-    private final class Line implements RowMemory.Line {
+    private final class AppendQueue implements RowMemory.Line {
         private final TabletRef ref;
 
         /** The first stream has the next turn. */
@@ -235,7 +235,7 @@ public final class Admission {
         private long keptUntilNanos = now();
         private long lastLetIn = letIn;
 
-        Line(TabletRef ref) {
+        AppendQueue(TabletRef ref) {
             this.ref = ref;
         }
 
@@ -276,7 +276,7 @@ public final class Admission {
                 return false;
             }
             // It is left to the append to find out what has become of a tablet that is not here.
-            Tablet tablet = context.manifest().find(ref);
+            Tablet tablet = context.state().find(ref);
             obstacle = tablet == null ? null : backpressure.obstacleFor(tablet, waitingBytes);
             if (tablet != null && obstacle != null) {
                 standStill(tablet, obstacle);

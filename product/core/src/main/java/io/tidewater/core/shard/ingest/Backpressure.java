@@ -22,16 +22,16 @@ public final class Backpressure {
         this.context = context;
         this.memory = memory;
         this.mergeTrigger = mergeTrigger;
-        report(context.manifest().tablets());
+        report(context.state().tablets());
         context.log().onApplied(() -> {
-            report(context.manifest().lastChanged());
-            report(context.manifest().lastGrown());
+            report(context.state().lastChanged());
+            report(context.state().lastGrown());
         });
         context.log().onHeldBytes(memory::queued);
     }
 
     private void report(Collection<Tablet> changed) {
-        PackReferences rows = context.manifest().holdings();
+        PackReferences rows = context.state().packReferences();
         memory.stored(rows.unmergedBytes(), rows.loggedBytes());
         for (Tablet tablet : changed) {
             if (tablet.definition().tablets() > 1) {
@@ -44,7 +44,7 @@ public final class Backpressure {
     public @Nullable String stall() {
         return context.logIsStuck()
                 ? "the store has not taken a write to "
-                        + context.manifest().folder().log() + " for over "
+                        + context.state().folder().log() + " for over "
                         + context.timing().logStall().toMillis() + " ms"
                 : null;
     }

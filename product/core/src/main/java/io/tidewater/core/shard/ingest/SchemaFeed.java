@@ -2,20 +2,20 @@ package io.tidewater.core.shard.ingest;
 
 import io.tidewater.core.lease.SchemaCache;
 import io.tidewater.core.runtime.KnownTablet;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the node's copies of a shard's schemas in step with its manifest. Runs on the loop. */
 public final class SchemaFeed {
-    private final Manifest manifest;
+    private final ShardState state;
     private final SchemaCache cache;
 
     /** An idle tablet becomes known with its next append, so that a takeover does nothing for it. */
-    public SchemaFeed(Manifest manifest, SchemaCache cache) {
-        this.manifest = manifest;
+    public SchemaFeed(ShardState state, SchemaCache cache) {
+        this.state = state;
         this.cache = cache;
-        manifest.tablets().stream()
+        state.tablets().stream()
                 .filter(tablet -> tablet.generations().unmergedBytes() > 0)
                 .forEach(this::remember);
     }
@@ -33,7 +33,7 @@ public final class SchemaFeed {
 
     /** Called after each log object. */
     public void forgetDropped() {
-        for (Tablet tablet : manifest.lastChanged()) {
+        for (Tablet tablet : state.lastChanged()) {
             if (tablet.isDropped()) {
                 cache.forget(tablet.ref());
             }

@@ -101,7 +101,7 @@ final class Throttle {
             } else {
                 // Without an answer, each shard takes at most its even share of the time that passes, so the limit
                 // still holds.
-                ShardId shard = context.manifest().shard();
+                ShardId shard = context.state().shard();
                 double share = (double) (shard.end() - shard.start()) / HashSpace.SIZE;
                 context.chores().after(PATIENCE, () -> paid(Math.min(nanos, (long) (share * PATIENCE.toNanos()))));
             }

@@ -57,9 +57,9 @@ public final class Throttles {
     }
 
     private void followRules() {
-        if (changesSeen != context.manifest().namespaceChanges()) {
-            changesSeen = context.manifest().namespaceChanges();
-            context.manifest().namespaces().values().forEach(this::follow);
+        if (changesSeen != context.state().namespaceChanges()) {
+            changesSeen = context.state().namespaceChanges();
+            context.state().namespaces().values().forEach(this::follow);
         }
     }
 

@@ -8,10 +8,10 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
-import io.tidewater.core.table.PublishWaiters;
-import io.tidewater.core.table.Publisher;
 import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -70,7 +70,7 @@ public final class Merger {
         this.publisher = publisher;
         this.offerer = new Offerer(context, waiters, publisher);
         context.log().onClose(() -> works.values().forEach(pool::remove));
-        context.manifest().tablets().forEach(this::passOnMerges);
+        context.state().tablets().forEach(this::passOnMerges);
     }
 
     /** Queues the tablet's sealed generations for a checkpoint, which makes them due now. A repeat adds nothing. */

@@ -21,13 +21,13 @@ final class OfferMarks {
     OfferMarks(ShardContext context) {
         this.context = context;
         this.highWater = new HighWaterMarks(context.env().store());
-        this.shard = context.manifest().shard().name();
+        this.shard = context.state().shard().name();
         this.folders = highWater.foldersOf(shard).stream().map(Folder::new).toList();
     }
 
     /** Ends once any folder has a mark of the log's present position, or of a later one. */
     CompletableFuture<Void> keep(Due due) {
-        long position = context.manifest().position();
+        long position = context.state().position();
         return Copies.any(
                 folders.stream().map(folder -> folder.keep(position, due)).toList());
     }
@@ -47,7 +47,7 @@ final class OfferMarks {
                 return Futures.done();
             }
             if (marking.isDone()) {
-                long now = context.manifest().position();
+                long now = context.state().position();
                 marking = context.resume(highWater.keepIn(prefix, shard, now, due))
                         .thenRun(() -> marked = now);
             }

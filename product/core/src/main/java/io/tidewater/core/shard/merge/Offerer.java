@@ -9,9 +9,9 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.MergeList;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Tablet;
-import io.tidewater.core.table.PublishWaiters;
-import io.tidewater.core.table.Publisher;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +56,7 @@ final class Offerer {
                         context.chores().retry(failures, () -> offerAfter(tablet, published, failures + 1));
                         return;
                     }
-                    context.failures().mended(tablet);
+                    context.failures().recovered(tablet);
                     context.log()
                             .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
                             .thenRun(() -> waiters.changed(tablet));
@@ -66,13 +66,13 @@ final class Offerer {
 
     /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
     private CompletableFuture<Reply.Done> offer(TableDefinition table, List<Merge> merges) {
-        long incarnation = context.manifest().incarnation();
+        long incarnation = context.state().incarnation();
         if (StoredOffers.fitsACall(merges)) {
             return context.call(new Call.Offer(table.name(), table.id(), merges, null, incarnation));
         }
         Environment env = context.env();
-        return context.uploads().withLot(lot -> {
-            String key = lot.keyPrefix() + "merges.list";
+        return context.uploads().withUploadId(uploadId -> {
+            String key = uploadId.keyPrefix() + "merges.list";
             return context.resume(Futures.supplyAsync(
                                     () -> MergeList.encode(merges, env.level().current()), env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))

@@ -9,8 +9,8 @@ import io.tidewater.core.lease.Workers;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Tablet;
-import io.tidewater.core.table.Publisher;
 import io.tidewater.store.Due;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,11 +45,11 @@ final class Pass {
 
     CompletableFuture<Void> run(Workers.Worker worker, Runnable encoded) {
         return context.uploads()
-                .withLot(
+                .withUploadId(
                         tablet.definition(),
-                        lot -> output.make(lot.keyPrefix(), worker).thenCompose(files -> {
+                        uploadId -> output.make(uploadId.keyPrefix(), worker).thenCompose(files -> {
                             encoded.run();
-                            return commit(files, lot.number(), worker.due());
+                            return commit(files, uploadId.number(), worker.due());
                         }));
     }
 

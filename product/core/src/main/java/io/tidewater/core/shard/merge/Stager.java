@@ -15,7 +15,7 @@ import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -69,7 +69,7 @@ public final class Stager {
         }
         Optional<Outcome> settled = home.staged()
                 .settled(batch, home.formerSchemas())
-                .or(() -> home.formerSchemas().obstacleToNewRows(batch.schemaId()));
+                .or(() -> home.formerSchemas().refusalForNewRows(batch.schemaId()));
         if (settled.isPresent()) {
             return confirmed(settled.get());
         }
@@ -131,29 +131,33 @@ public final class Stager {
         @Override
         public CompletableFuture<?> run(Workers.Worker worker) {
             CompletableFuture<Outcome> logged = home.isDropped()
-                    ? Futures.completed(Manifest.noSuchTable(home.ref()))
+                    ? Futures.completed(ShardState.noSuchTable(home.ref()))
                     : context.uploads()
-                            .withLot(
+                            .withUploadId(
                                     home.definition(),
-                                    lot -> store(lot.keyPrefix(), worker).thenCompose(listKey -> {
-                                        // A log that is stuck must not keep other shards' jobs out of the pool.
-                                        worker.end();
-                                        var staged = new StagedBatch(
-                                                batch.stream(),
-                                                (int) batch.sequence(),
-                                                batch.token(),
-                                                listKey,
-                                                batch.rows(),
-                                                context.commitTimeMillis(),
-                                                context.env().level().current() >= 4
-                                                        ? StagedBatch.StagedDigest.of(batch)
-                                                        : null);
-                                        return context.log()
-                                                .submit(
-                                                        new LogRecord.Staged(
-                                                                home.ref(), staged, lot.number(), batch.batch().length),
-                                                        ShardLog.Pace.GATHER);
-                                    }));
+                                    uploadId -> store(uploadId.keyPrefix(), worker)
+                                            .thenCompose(listKey -> {
+                                                // A log that is stuck must not keep other shards' jobs out of the pool.
+                                                worker.end();
+                                                var staged = new StagedBatch(
+                                                        batch.stream(),
+                                                        (int) batch.sequence(),
+                                                        batch.token(),
+                                                        listKey,
+                                                        batch.rows(),
+                                                        context.commitTimeMillis(),
+                                                        context.env().level().current() >= 4
+                                                                ? StagedBatch.StagedDigest.of(batch)
+                                                                : null);
+                                                return context.log()
+                                                        .submit(
+                                                                new LogRecord.Staged(
+                                                                        home.ref(),
+                                                                        staged,
+                                                                        uploadId.number(),
+                                                                        batch.batch().length),
+                                                                ShardLog.Pace.GATHER);
+                                            }));
             return logged.whenComplete((result, failure) -> {
                 if (failure == null) {
                     outcome.complete(result);

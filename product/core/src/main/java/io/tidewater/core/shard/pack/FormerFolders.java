@@ -3,7 +3,7 @@ package io.tidewater.core.shard.pack;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.log.Trimmer;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -16,7 +16,7 @@ final class FormerFolders {
     private static final Duration STRAGGLERS = Duration.ofMinutes(10);
 
     private final ShardContext context;
-    private final Manifest manifest;
+    private final ShardState state;
     private final Trimmer trimmer;
     private final Set<LogFolder> untidy = new LinkedHashSet<>();
     private final Set<LogFolder> underWay = new HashSet<>();
@@ -24,7 +24,7 @@ final class FormerFolders {
 
     FormerFolders(ShardContext context, Trimmer trimmer) {
         this.context = context;
-        this.manifest = context.manifest();
+        this.state = context.state();
         this.trimmer = trimmer;
         watchFor(Duration.ZERO);
         context.log().onMove(() -> watchFor(STRAGGLERS));
@@ -32,12 +32,12 @@ final class FormerFolders {
 
     /** The snapshot at this position is stored. */
     void trim(long snapshotPosition) {
-        List<LogFolder> inUse = manifest.foldersAfter(snapshotPosition);
+        List<LogFolder> inUse = state.foldersAfter(snapshotPosition);
         boolean lastTime = context.env().loop().nanoTime() - quietFromNanos >= 0;
         long watchedUntil = quietFromNanos;
         for (LogFolder folder : List.copyOf(untidy)) {
             if (!inUse.contains(folder) && underWay.add(folder)) {
-                context.resume(trimmer.trimElsewhere(folder, manifest, snapshotPosition))
+                context.resume(trimmer.trimElsewhere(folder, state, snapshotPosition))
                         .whenComplete((_, failure) -> {
                             underWay.remove(folder);
                             if (failure == null && lastTime && watchedUntil == quietFromNanos) {
@@ -49,7 +49,7 @@ final class FormerFolders {
     }
 
     private void watchFor(Duration time) {
-        untidy.addAll(manifest.foldersAfter(0));
+        untidy.addAll(state.foldersAfter(0));
         quietFromNanos = context.env().loop().nanoTime() + time.toNanos();
     }
 }

@@ -3,10 +3,10 @@ package io.tidewater.core.shard.pack;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.memory.DecodingMemory;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.store.Due;
@@ -31,15 +31,15 @@ public final class PackWriter {
             Function<Stored, CompletableFuture<T>> name) {
         Environment env = context.env();
         BlockCodec codec = env.lake().blocks();
-        return context.uploads().withLot(lot -> {
-            String key = lot.keyPrefix() + "rows.pack";
+        return context.uploads().withUploadId(uploadId -> {
+            String key = uploadId.keyPrefix() + "rows.pack";
             Executor slices = pool.slices(due);
             CompletableFuture<Void> over = Futures.pending();
             Function<PackBuilder.Built, CompletableFuture<Stored>> store = pack -> {
                 CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes(), due);
                 over.thenRun(() -> uploaded.cancel(false));
                 env.cache().put(key, pack.bytes());
-                var described = new Stored(key, lot.number(), pack.bytes().length, pack.entries());
+                var described = new Stored(key, uploadId.number(), pack.bytes().length, pack.entries());
                 return uploaded.thenApply(_ -> described);
             };
             CompletableFuture<Stored> stored = Futures.done()

@@ -14,7 +14,7 @@ import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.time.Duration;
@@ -48,7 +48,7 @@ public final class Packer {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
 
     private final ShardContext context;
-    private final Manifest manifest;
+    private final ShardState shardState;
     private final Environment env;
     private final Workers pool;
     private final Trimmer trimmer;
@@ -70,7 +70,7 @@ public final class Packer {
 
     public Packer(ShardContext context, Workers pool, long snapshotPosition, RowMemory memory) {
         this.context = context;
-        this.manifest = context.manifest();
+        this.shardState = context.state();
         this.env = context.env();
         this.trimmer = new Trimmer(env, context.counters());
         this.formerFolders = new FormerFolders(context, trimmer);
@@ -88,7 +88,7 @@ public final class Packer {
         Duration interval = context.settings().packInterval();
         shortUntilNanos = env.loop().nanoTime();
         // Shards that start together must not pack together. Rows that came with the shard have waited already.
-        Duration first = manifest.holdings().loggedBytes() > 0 ? interval.dividedBy(2) : interval;
+        Duration first = shardState.packReferences().loggedBytes() > 0 ? interval.dividedBy(2) : interval;
         dueNanos = env.loop().nanoTime() + context.chores().spread(first).toNanos();
         context.chores().repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::packIfDue);
     }
@@ -99,7 +99,7 @@ public final class Packer {
 
     /** Whether a new owner would have about as little to replay now as it ever will. If not, it sees to that. */
     public boolean shortenLog() {
-        boolean isShort = manifest.holdings().loggedBytes() < SHORT_LOG_BYTES
+        boolean isShort = shardState.packReferences().loggedBytes() < SHORT_LOG_BYTES
                 || env.loop().nanoTime() - shortUntilNanos < 0;
         if (!isShort && !saving) {
             pack();
@@ -109,11 +109,11 @@ public final class Packer {
 
     /** A split cannot be undone, and copies the logged rows into two snapshots, of which neither may reach 2 GiB. */
     public void requireFewRows() {
-        long bytes = manifest.holdings().loggedBytes() + context.log().heldBytes();
+        long bytes = shardState.packReferences().loggedBytes() + context.log().heldBytes();
         if (bytes > Math.min(MOST_SPLIT_BYTES, context.settings().memoryBytes())) {
             pack();
             throw new TidewaterException(
-                    ErrorCode.BUSY, "shard " + manifest.shard() + " cannot split until its rows are packed");
+                    ErrorCode.BUSY, "shard " + shardState.shard() + " cannot split until its rows are packed");
         }
     }
 
@@ -133,8 +133,8 @@ public final class Packer {
 
     private CompletableFuture<Void> packAll() {
         // Every row in this state is about to be packed, so the snapshot need hold none of them.
-        CompletableFuture<Snapshot> state = Futures.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
-        var tablets = new ArrayDeque<>(manifest.tablets());
+        CompletableFuture<Snapshot> state = Futures.supplyAsync(shardState.snapshot()::withoutRows, pool.slices(due()));
+        var tablets = new ArrayDeque<>(shardState.tablets());
         Due latest = due();
         return Futures.allOf(IntStream.range(0, PACKS_AT_ONCE)
                         .mapToObj(_ -> packNext(tablets, latest))
@@ -146,35 +146,35 @@ public final class Packer {
     private CompletableFuture<Void> packIfDue() {
         ageOfBurstNanos();
         long interval = context.settings().packInterval().toNanos();
-        boolean hasRows = manifest.holdings().loggedBytes() > 0;
+        boolean hasRows = shardState.packReferences().loggedBytes() > 0;
         boolean due = env.loop().nanoTime() - dueNanos >= 0;
         if (due) {
             formerFolders.trim(snapshotPosition);
         }
         // Until a snapshot follows a move, a takeover needs both buckets.
-        if (!saving && manifest.foldersAfter(snapshotPosition).size() > 1) {
+        if (!saving && shardState.foldersAfter(snapshotPosition).size() > 1) {
             return pack();
         }
         if (hasRows
                 ? due || memory.isShort()
                 : due
                         && (trimming != null
-                                || manifest.rowlessFrom() > snapshotPosition
-                                || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
+                                || shardState.rowlessFrom() > snapshotPosition
+                                || shardState.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
             // While snapshots fail, the log is written to only if its last object has rows.
-            long covered = trimming == null ? snapshotPosition : manifest.position();
-            return hasRows || manifest.rowlessFrom() <= covered ? pack() : eraseRows();
+            long covered = trimming == null ? snapshotPosition : shardState.position();
+            return hasRows || shardState.rowlessFrom() <= covered ? pack() : eraseRows();
         }
         dueNanos += due ? interval : 0;
         return due && mayBeUntrimmed ? finishTrim() : Futures.done();
     }
 
     /**
-     * The object at a snapshot's position stays, so that must not be one with refused rows. One more follows it, or an heir that has
+     * The object at a snapshot's position stays, so that must not be one with refused rows. One more follows it, or a standby that has
      * followed the log would have only the snapshot to check its state against, and would fetch that during the takeover.
      */
     private CompletableFuture<Void> eraseRows() {
-        CompletableFuture<?> rowless = manifest.rowlessFrom() <= manifest.position()
+        CompletableFuture<?> rowless = shardState.rowlessFrom() <= shardState.position()
                 ? Futures.done()
                 : context.log().barrier(ShardLog.Pace.GATHER);
         return rowless.thenCompose(_ -> Futures.allOf(pack(), context.log().barrier(ShardLog.Pace.GATHER)));
@@ -182,10 +182,11 @@ public final class Packer {
 
     /** An earlier owner may have died between its snapshot and its trim, and an idle shard makes no other. */
     private CompletableFuture<Void> finishTrim() {
-        return context.resume(trimmer.isUnfinished(manifest, snapshotPosition)).thenCompose(unfinished -> {
-            mayBeUntrimmed = unfinished;
-            return unfinished ? pack() : Futures.done();
-        });
+        return context.resume(trimmer.isUnfinished(shardState, snapshotPosition))
+                .thenCompose(unfinished -> {
+                    mayBeUntrimmed = unfinished;
+                    return unfinished ? pack() : Futures.done();
+                });
     }
 
     private CompletableFuture<Void> packNext(Queue<Tablet> tablets, Due latest) {
@@ -203,7 +204,7 @@ public final class Packer {
         if (sources.isEmpty()) {
             return Futures.done();
         }
-        long through = manifest.position();
+        long through = shardState.position();
         return PackWriter.write(
                         context,
                         sources,
@@ -262,7 +263,7 @@ public final class Packer {
         }
         saving = true;
         Stalls.Work work =
-                trimming == null ? context.stalls().begin("trimming the log of shard " + manifest.shard()) : trimming;
+                trimming == null ? context.stalls().begin("trimming the log of shard " + shardState.shard()) : trimming;
         trimming = work;
         context.resumeUnlessMoved(trimmer.saveAndTrim(snapshot)).whenComplete((_, failure) -> {
             saving = false;

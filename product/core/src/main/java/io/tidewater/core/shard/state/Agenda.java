@@ -16,20 +16,20 @@ public final class Agenda {
     /** Asks for no other look unless the tablet changes. */
     public static final long WHEN_CHANGED = TabletQueue.NEVER;
 
-    private final Manifest manifest;
+    private final ShardState state;
     private final TabletQueue waiting = new TabletQueue();
     private Set<Tablet> changed = new HashSet<>();
     private boolean begun;
     private long lastRoundMillis = Long.MIN_VALUE;
 
     /** The first round looks at every tablet. */
-    public Agenda(Manifest manifest) {
-        this.manifest = manifest;
+    public Agenda(ShardState state) {
+        this.state = state;
     }
 
     /** Must be called after each log object. */
     public void noteChanges() {
-        changed.addAll(manifest.lastChanged());
+        changed.addAll(state.lastChanged());
     }
 
     /**
@@ -45,7 +45,7 @@ public final class Agenda {
         Stream<Tablet> ordered = due.stream().sorted(Tablet.MANIFEST_ORDER);
         if (!begun) {
             begun = true;
-            ordered = Stream.concat(ordered.filter(Tablet::isRemoved), manifest.tablets().stream());
+            ordered = Stream.concat(ordered.filter(Tablet::isRemoved), state.tablets().stream());
         }
         for (Tablet tablet : ordered.toList()) {
             long next = look.applyAsLong(tablet);

@@ -88,39 +88,39 @@ public record CommitAttempt(
     }
 
     /** Compares it with the stored commit that has its token and number. */
-    Likeness likenessTo(PastCommitter past, SavedTransaction entry, FormerSchemas schemas) {
+    DuplicateVerdict likenessTo(PastCommitter past, SavedTransaction entry, FormerSchemas schemas) {
         CommitDigest first = past.digest();
         if (cursor != null && cursorHash() != past.cursorHash()) {
-            return Likeness.OTHER;
+            return DuplicateVerdict.OTHER;
         }
-        Likeness likeness = digest.equals(first)
-                ? Likeness.SAME
+        DuplicateVerdict verdict = digest.equals(first)
+                ? DuplicateVerdict.SAME
                 : digest.namesParts() || first.namesParts()
                         ? compareContents(first, entry, schemas)
                         : schemas.compare(digest.schemaId(), digest.hash(), first.schemaId(), first.hash());
-        return likeness == Likeness.OTHER && endsInNulls ? Likeness.UNKNOWN : likeness;
+        return verdict == DuplicateVerdict.OTHER && endsInNulls ? DuplicateVerdict.UNKNOWN : verdict;
     }
 
     /** The same rows get other parts' ids on each run of a job, and rows that once needed no part may need one now. */
-    private Likeness compareContents(CommitDigest first, SavedTransaction entry, FormerSchemas schemas) {
+    private DuplicateVerdict compareContents(CommitDigest first, SavedTransaction entry, FormerSchemas schemas) {
         if (first.equals(CommitDigest.EMPTY)) {
-            return Likeness.OTHER;
+            return DuplicateVerdict.OTHER;
         }
         CommitContents stored = entry.contentsOf(number);
         if (contents == null) {
-            return stored != null && stored.rows() == 0 ? Likeness.OTHER : Likeness.UNKNOWN;
+            return stored != null && stored.rows() == 0 ? DuplicateVerdict.OTHER : DuplicateVerdict.UNKNOWN;
         }
         if (stored == null) {
             boolean other = contents.rows() == 0
                     || contents.rows() > entry.rows()
                     || (first.namesParts() ? first.hash() == contents.named() : contents.named() != 0);
-            return other ? Likeness.OTHER : Likeness.UNKNOWN;
+            return other ? DuplicateVerdict.OTHER : DuplicateVerdict.UNKNOWN;
         }
         if (contents.named() != stored.named() || contents.rows() != stored.rows()) {
-            return Likeness.OTHER;
+            return DuplicateVerdict.OTHER;
         }
         return contents.cuts() == stored.cuts()
                 ? schemas.compare(contents.schemaId(), contents.hash(), stored.schemaId(), stored.hash())
-                : Likeness.UNKNOWN;
+                : DuplicateVerdict.UNKNOWN;
     }
 }

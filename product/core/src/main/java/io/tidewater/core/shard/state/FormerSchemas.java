@@ -20,7 +20,7 @@ public final class FormerSchemas {
     }
 
     /** Why logged rows in this schema are not stored, if they are not. Every release must judge that alike. */
-    public Optional<Outcome.Refused> obstacleTo(int schemaId) {
+    public Optional<Outcome.Refused> refusalFor(int schemaId) {
         return schemaId >= table.schemaId()
                 ? Optional.empty()
                 : obstacles.computeIfAbsent(
@@ -29,7 +29,7 @@ public final class FormerSchemas {
     }
 
     /** Why new rows in this schema may not be stored, if they may not. No replay asks this. */
-    public Optional<Outcome.Refused> obstacleToNewRows(int schemaId) {
+    public Optional<Outcome.Refused> refusalForNewRows(int schemaId) {
         return schemaId >= table.schemaId()
                 ? Optional.empty()
                 : obstaclesToNewRows.computeIfAbsent(
@@ -37,17 +37,17 @@ public final class FormerSchemas {
     }
 
     /** Compares two hashes of rows. The same rows may have other hashes after a drop, and other low halves after a widening. */
-    Likeness compare(int oneId, long one, int otherId, long other) {
+    DuplicateVerdict compare(int oneId, long one, int otherId, long other) {
         if (one == other || oneId == otherId) {
-            return one == other ? Likeness.SAME : Likeness.OTHER;
+            return one == other ? DuplicateVerdict.SAME : DuplicateVerdict.OTHER;
         }
         int later = Math.max(oneId, otherId);
         if (later > table.schemaId() || table.history().dropsBetween(oneId, otherId)) {
-            return Likeness.UNKNOWN;
+            return DuplicateVerdict.UNKNOWN;
         }
         boolean widened =
                 table.schemas().get(later).widensAFloatOf(table.schemas().get(Math.min(oneId, otherId)));
-        return BatchDigest.differ(one, other, !widened) ? Likeness.OTHER : Likeness.UNKNOWN;
+        return BatchDigest.differ(one, other, !widened) ? DuplicateVerdict.OTHER : DuplicateVerdict.UNKNOWN;
     }
 
     private Outcome.Refused refusalFor(String name) {

@@ -28,7 +28,7 @@ public final class Generations {
         }
     }
 
-    private final PackReferences holdings;
+    private final PackReferences packReferences;
     private final List<Merge> merges;
 
     /** The generations after the merged ones. The open one is here only once it has rows. */
@@ -42,8 +42,9 @@ public final class Generations {
     private long bytes;
     private long loggedBytes;
 
-    Generations(PackReferences holdings, long retiredThrough, List<Merge> merges, List<Generation> saved, long open) {
-        this.holdings = holdings;
+    Generations(
+            PackReferences packReferences, long retiredThrough, List<Merge> merges, List<Generation> saved, long open) {
+        this.packReferences = packReferences;
         this.retiredThrough = retiredThrough;
         this.merges = new ArrayList<>(merges);
         this.open = open;
@@ -52,7 +53,7 @@ public final class Generations {
             restored.rows = generation.rows();
             restored.bytes = generation.bytes();
             generation.logged().forEach(rows -> restored.logged.add(rows.position(), rows.schemaId(), rows.batch()));
-            generation.packed().forEach(range -> restored.packed.add(holdings.use(range)));
+            generation.packed().forEach(range -> restored.packed.add(packReferences.use(range)));
             unmerged.add(restored);
             account(restored.bytes, restored.logged.sizeBytes());
         }
@@ -141,14 +142,16 @@ public final class Generations {
     /** Adds a batch of the log object at this position. */
     void add(LogRecord.Append append, long position, long atMillis) {
         int size = append.batch().length;
-        grow(append.rows(), size, atMillis).logged.add(position, append.schemaId(), holdings.keep(append.batch()));
+        grow(append.rows(), size, atMillis)
+                .logged
+                .add(position, append.schemaId(), packReferences.keep(append.batch()));
         account(size, size);
     }
 
     void add(LogRecord.Uploaded batch, long atMillis) {
         grow(batch.append().rows(), batch.batchBytes(), atMillis)
                 .packed
-                .add(holdings.use(new PackRange(batch.key(), 0, batch.sizeBytes())));
+                .add(packReferences.use(new PackRange(batch.key(), 0, batch.sizeBytes())));
         account(batch.batchBytes(), 0);
     }
 
@@ -201,11 +204,11 @@ public final class Generations {
         int place = generation.packed.size();
         for (int i = place - 1; i >= 0; i--) {
             if (pack.replaces().contains(generation.packed.get(i).key())) {
-                holdings.release(generation.packed.remove(i));
+                packReferences.release(generation.packed.remove(i));
                 place = i;
             }
         }
-        generation.packed.add(place, holdings.use(range));
+        generation.packed.add(place, packReferences.use(range));
         account(0, -generation.logged.removeWhile(batch -> batch.position() <= pack.through()));
     }
 
@@ -228,14 +231,15 @@ public final class Generations {
     /** Lets go of everything, because the table was dropped. */
     void discard() {
         release(unmerged);
-        merges.forEach(merge -> merge.files().forEach(file -> holdings.garbage().addFile(file.key())));
+        merges.forEach(
+                merge -> merge.files().forEach(file -> packReferences.garbage().addFile(file.key())));
         merges.clear();
         retiredThrough = sealedThrough();
     }
 
     private void release(List<Unmerged> generations) {
         for (Unmerged generation : generations) {
-            generation.packed.forEach(holdings::release);
+            generation.packed.forEach(packReferences::release);
             account(-generation.bytes, -generation.logged.sizeBytes());
         }
         generations.clear();
@@ -258,6 +262,6 @@ public final class Generations {
     private void account(long moreBytes, long moreLoggedBytes) {
         bytes += moreBytes;
         loggedBytes += moreLoggedBytes;
-        holdings.account(moreBytes, moreLoggedBytes);
+        packReferences.account(moreBytes, moreLoggedBytes);
     }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * time is up, and never to make room (journal/decisions/server/a-plain-post.md).
  */
 public final class PostKeys {
-    /** Part of the format, since it decides which logged posts the ration refuses. */
+    /** Part of the format, since it decides which logged posts the quota refuses. */
     private static final int BYTES_EACH = 128;
 
     private final TreeMap<Long, List<SavedKey>> byExpiry = new TreeMap<>();
@@ -88,7 +88,7 @@ public final class PostKeys {
      * Remembers a new post, whose rows must then be stored. For a repeat or a refusal it gives the outcome instead. A post in
      * an earlier schema is never stored, so a repeat can safely come in the one that its key's digest was worked out in.
      */
-    Optional<Outcome> take(LogRecord.Append post, Tablet tablet, long ration) {
+    Optional<Outcome> take(LogRecord.Append post, Tablet tablet, long quota) {
         TableDefinition table = tablet.definition();
         SavedKey key = keyOf(post);
         SavedKey known = byHash.get(hashOf(key));
@@ -97,7 +97,7 @@ public final class PostKeys {
         }
         Optional<Outcome.Refused> obstacle = post.schemaId() < table.schemaId()
                 ? refuse(ErrorCode.SCHEMA_CONFLICT, "the columns of " + table.name() + " have changed meanwhile")
-                : obstacleToNewRows(known, tablet, ration);
+                : refusalForNewRows(known, tablet, quota);
         if (obstacle.isEmpty()) {
             addIfNew(key);
         }
@@ -105,12 +105,12 @@ public final class PostKeys {
     }
 
     /** Why a post that is no repeat cannot be stored, if it cannot. {@code known} is what its key stands for. */
-    public Optional<Outcome.Refused> obstacleToNewRows(@Nullable SavedKey known, Tablet tablet, long ration) {
+    public Optional<Outcome.Refused> refusalForNewRows(@Nullable SavedKey known, Tablet tablet, long quota) {
         TableDefinition table = tablet.definition();
         if (known != null) {
             return refuse(ErrorCode.KEY_REUSED, table.name() + whyUsed(known));
         }
-        if (size() >= Limits.MAX_KEYS_PER_TABLET || sizeBytes() >= ration) {
+        if (size() >= Limits.MAX_KEYS_PER_TABLET || sizeBytes() >= quota) {
             return refuse(
                     ErrorCode.TOO_MANY_KEYS,
                     tablet + " remembers " + size() + " recent posts, "

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a whole cluster's manifests agree again after some have lost the end of their logs. It is the one change to a
- * manifest that is no record. Each tablet is fitted to facts of the others that mending leaves alone, so it can be done
+ * manifest that is no record. Each tablet is fitted to facts of the others that repairing leaves alone, so it can be done
  * again when only some of its results were stored.
  */
 public final class Reconciler {
@@ -46,7 +46,7 @@ public final class Reconciler {
     private static final long MILLIS_PER_POSITION = 4;
     private static final long HIGHEST_BY_CLOCK = 900_000_000_000L;
 
-    private final List<Manifest> manifests;
+    private final List<ShardState> manifests;
     private final Set<ShardId> woundBack;
     private final long nowMillis;
     private final Map<ShardId, Garbage> earlierGarbage = new HashMap<>();
@@ -59,28 +59,28 @@ public final class Reconciler {
     private final Map<Tablet, TableDefinition> formerDefinitions = new LinkedHashMap<>();
 
     /** Changes the manifests, of which those of the {@code woundBack} shards may lack their ends. */
-    public Reconciler(List<Manifest> manifests, Set<ShardId> woundBack, long nowMillis) {
+    public Reconciler(List<ShardState> manifests, Set<ShardId> woundBack, long nowMillis) {
         this.manifests = manifests;
         this.woundBack = woundBack;
         this.nowMillis = nowMillis;
-        for (Manifest manifest : manifests) {
-            Garbage garbage = manifest.garbage();
-            earlierGarbage.put(manifest.shard(), new Garbage(garbage.packs(), garbage.files()));
-            manifest.holdings().packs().forEach(pack -> packsInUse.add(pack.key()));
-            manifest.tablets().forEach(this::forgetMissingRows);
+        for (ShardState state : manifests) {
+            Garbage garbage = state.garbage();
+            earlierGarbage.put(state.shard(), new Garbage(garbage.packs(), garbage.files()));
+            state.packReferences().packs().forEach(pack -> packsInUse.add(pack.key()));
+            state.tablets().forEach(this::forgetMissingRows);
             // Generations and stamps may now be given out again, on the other side of a cut.
-            manifest.tablets().forEach(tablet -> tablet.cuts().forgetAll());
+            state.tablets().forEach(tablet -> tablet.cuts().forgetAll());
         }
         List<Tablet> homes = manifests.stream()
-                .flatMap(manifest -> manifest.tablets().stream())
+                .flatMap(state -> state.tablets().stream())
                 .filter(tablet -> tablet.isHome() && !tablet.isDropped())
                 .toList();
         homes.forEach(this::stopWritersOfATornRestore);
         manifests.forEach(this::matchHomes);
         homes.forEach(this::level);
         manifests.stream()
-                .filter(manifest -> woundBack.contains(manifest.shard()))
-                .flatMap(manifest -> manifest.tablets().stream())
+                .filter(state -> woundBack.contains(state.shard()))
+                .flatMap(state -> state.tablets().stream())
                 .forEach(tablet -> {
                     fenceWriters(tablet);
                     turnOffRetention(tablet);
@@ -105,25 +105,25 @@ public final class Reconciler {
     }
 
     /** The shards of a whole cluster that lack something which another's tablet shows that they had logged. Changes nothing. */
-    public static Set<ShardId> behindOthers(List<Manifest> manifests) {
+    public static Set<ShardId> behindOthers(List<ShardState> manifests) {
         var behind = new HashSet<ShardId>();
-        for (Manifest manifest : manifests) {
-            for (Tablet tablet : manifest.tablets()) {
+        for (ShardState state : manifests) {
+            for (Tablet tablet : state.tablets()) {
                 TableDefinition table = tablet.definition();
                 if (tablet.isHome() && !tablet.isDropped()) {
                     for (int index = 1; index < table.tablets(); index++) {
-                        Manifest holder = holderOf(manifests, table, index);
+                        ShardState holder = holderOf(manifests, table, index);
                         Tablet away = tabletOf(holder, table, index);
                         if (lacksWhatItsHomeHas(holder, away, tablet.home(), table, index)) {
                             behind.add(holder.shard());
                         } else if (hasWhatItsHomeLacks(
                                 away, tablet.home().published().get(index), table)) {
-                            behind.add(manifest.shard());
+                            behind.add(state.shard());
                         }
                     }
                 } else if (tabletOf(holderOf(manifests, table, 0), table, 0) == null) {
-                    Manifest first = holderOf(manifests, table, 0);
-                    behind.add((first.hasTombstone(table.id()) ? manifest : first).shard());
+                    ShardState first = holderOf(manifests, table, 0);
+                    behind.add((first.hasTombstone(table.id()) ? state : first).shard());
                 }
             }
         }
@@ -131,7 +131,7 @@ public final class Reconciler {
     }
 
     private static boolean lacksWhatItsHomeHas(
-            Manifest holder, @Nullable Tablet away, Home home, TableDefinition table, int index) {
+            ShardState holder, @Nullable Tablet away, Home home, TableDefinition table, int index) {
         long published = home.published().get(index);
         return away == null
                 ? (published > 0 || home.installedSchemas() > 0) && !holder.hasTombstone(table.id())
@@ -149,14 +149,14 @@ public final class Reconciler {
                         || away.definition().schemaId() > table.schemaId();
     }
 
-    private static @Nullable Tablet tabletOf(Manifest holder, TableDefinition table, int index) {
+    private static @Nullable Tablet tabletOf(ShardState holder, TableDefinition table, int index) {
         Tablet named = holder.named(table.name(), index);
         return named != null && named.definition().id().equals(table.id()) ? named : null;
     }
 
-    /** Whether the shard has been mended at some time, which no count of ordinary claims explains. */
-    public static boolean wasMended(Manifest manifest) {
-        return manifest.epoch() >= LEAP;
+    /** Whether the shard has been repaired at some time, which no count of ordinary claims explains. */
+    public static boolean wasRepaired(ShardState state) {
+        return state.epoch() >= LEAP;
     }
 
     /** The tables of which only some tablets were left. */
@@ -193,48 +193,48 @@ public final class Reconciler {
     }
 
     /**
-     * The state from which a shard carries on, with no owner, once its log is barred at position {@code bar}. What mending
+     * The state from which a shard carries on, with no owner, once its log is fenced at position {@code fence}. What repairing
      * let go of is not garbage, since it may be the last copy of a row.
      *
      * <p>Every shard leaps. A store that has lost one log's end may have lost another's without trace, and that log's owner is
-     * then beyond its bar.
+     * then beyond its fence.
      */
-    public Snapshot stateOf(Manifest manifest, long bar, long lastEpoch, List<Long> fences, Chain chain) {
-        if (woundBack.contains(manifest.shard())) {
+    public Snapshot stateOf(ShardState state, long fence, long lastEpoch, List<Long> fences, Chain chain) {
+        if (woundBack.contains(state.shard())) {
             // The lost part may have committed files that a base table in another shard holds, so the ledger no longer
             // proves any of that epoch's uploads to be orphans (rule R12).
-            manifest.ledger().forgetCurrentEpoch();
+            state.ledger().forgetCurrentEpoch();
         } else {
-            manifest.ledger().endEpoch(nowMillis, !manifest.tablets().isEmpty());
+            state.ledger().endEpoch(nowMillis, !state.tablets().isEmpty());
         }
-        manifest.disownLaterPositions(nextIncarnation());
-        Snapshot mended = manifest.snapshot();
-        Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
-        long position = Math.max(bar + LEAP, positionByClock(nowMillis));
+        state.disownLaterPositions(nextIncarnation());
+        Snapshot repaired = state.snapshot();
+        Garbage garbage = Objects.requireNonNull(earlierGarbage.get(state.shard()));
+        long position = Math.max(fence + LEAP, positionByClock(nowMillis));
         return new Snapshot(
-                mended.shard(),
+                repaired.shard(),
                 position,
                 // An earlier repair may be lost without trace, and its uploads must not get the same keys.
                 lastEpoch + nowMillis % LEAP,
                 nextIncarnation(),
                 null,
                 false,
-                mended.writtenAtMillis(),
-                mended.promisedUntilMillis(),
-                mended.ration(),
+                repaired.writtenAtMillis(),
+                repaired.promisedUntilMillis(),
+                repaired.quota(),
                 fences,
                 chain.then(Segment.FIRST.at(position + 1)),
-                mended.lineage(),
-                mended.tombstones(),
-                mended.estates(),
-                mended.uploads(),
+                repaired.lineage(),
+                repaired.tombstones(),
+                repaired.inheritedPacks(),
+                repaired.uploads(),
                 garbage.packs().stream()
                         .filter(key -> !packsInUse.contains(key))
                         .toList(),
                 garbage.files(),
-                mended.packs(),
-                mended.schemas(),
-                mended.tablets(),
+                repaired.packs(),
+                repaired.schemas(),
+                repaired.tablets(),
                 namespaces()
                         .map(each -> mayLackNamespaceRules() ? each.withoutRetention() : each)
                         .toList());
@@ -271,9 +271,7 @@ public final class Reconciler {
 
     /** From the clock, since the store may have lost every trace of an earlier one. */
     private long nextIncarnation() {
-        return manifests.stream()
-                .mapToLong(manifest -> manifest.incarnation() + 1)
-                .reduce(nowMillis, Math::max);
+        return manifests.stream().mapToLong(state -> state.incarnation() + 1).reduce(nowMillis, Math::max);
     }
 
     private void forgetMissingRows(Tablet tablet) {
@@ -320,7 +318,7 @@ public final class Reconciler {
     }
 
     private TornRestore.Remnant remnantOf(TableDefinition table, int index) {
-        Manifest holder = holderOf(table, index);
+        ShardState holder = holderOf(table, index);
         Tablet tablet = tabletOf(holder, table, index);
         return tablet == null
                 ? new TornRestore.Remnant(null, true, List.of(), List.of(), false)
@@ -334,8 +332,8 @@ public final class Reconciler {
                                 || !tablet.generations().unmerged().isEmpty());
     }
 
-    private void matchHomes(Manifest manifest) {
-        for (Tablet tablet : List.copyOf(manifest.tablets())) {
+    private void matchHomes(ShardState state) {
+        for (Tablet tablet : List.copyOf(state.tablets())) {
             TableDefinition table = tablet.definition();
             Tablet home = tabletOf(holderOf(table, 0), table, 0);
             if (home == null) {
@@ -343,7 +341,7 @@ public final class Reconciler {
                 if (!holderOf(table, 0).hasTombstone(table.id())) {
                     vanished.add(table.name());
                 }
-                manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
+                state.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
                 // The home too, or a late copy of the creation would make a table whose other tablets have tombstones.
                 holderOf(table, 0).remove(new LogRecord.Remove(table.name(), table.id(), 0, List.of()));
             } else {
@@ -359,7 +357,7 @@ public final class Reconciler {
         TableDefinition table = home.definition();
         var tablets = new ArrayList<>(List.of(home));
         for (int index = 1; index < table.tablets(); index++) {
-            Manifest holder = holderOf(table, index);
+            ShardState holder = holderOf(table, index);
             // A tombstone may be another table's, which kept this tablet from ever being made. So it shows a drop only
             // where the tablet has had rows, and the home may have lost one.
             if (holder.named(table.name(), index) == null
@@ -402,14 +400,14 @@ public final class Reconciler {
         }
     }
 
-    private Manifest holderOf(TableDefinition table, int index) {
+    private ShardState holderOf(TableDefinition table, int index) {
         return holderOf(manifests, table, index);
     }
 
-    private static Manifest holderOf(List<Manifest> manifests, TableDefinition table, int index) {
+    private static ShardState holderOf(List<ShardState> manifests, TableDefinition table, int index) {
         long position = HashSpace.positionOf(table.name(), index);
         return manifests.stream()
-                .filter(manifest -> manifest.shard().contains(position))
+                .filter(state -> state.shard().contains(position))
                 .findAny()
                 .orElseThrow();
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * ones are remembered for a while, or a late copy would bring its part back for a second commit.
  */
 public final class StagedParts {
-    /** Part of the format, since it decides which logged batches the ration refuses. */
+    /** Part of the format, since it decides which logged batches the quota refuses. */
     private static final int BATCH_BYTES = 400;
 
     private static final int COMMITTED_BYTES = 100;
@@ -130,22 +130,22 @@ public final class StagedParts {
                                                     + " is committed already, and may have had other rows than these. Nothing more was staged. Give each part a new id"));
         }
         StagedDigest stored = first.digest();
-        Likeness likeness = rows != first.rows()
-                ? Likeness.OTHER
+        DuplicateVerdict verdict = rows != first.rows()
+                ? DuplicateVerdict.OTHER
                 : sent == null || stored == null
-                        ? Likeness.UNKNOWN
+                        ? DuplicateVerdict.UNKNOWN
                         : schemas.compare(sent.schemaId(), sent.hash(), stored.schemaId(), stored.hash());
         return Optional.of(
-                likeness == Likeness.OTHER
+                verdict == DuplicateVerdict.OTHER
                         ? new Outcome.Refused(
                                 ErrorCode.OFFSET_OVERLAP,
                                 "part " + place.part() + " already has other rows as batch " + place.index()
                                         + ", so these were not staged. Give each part a new id, and each of its batches the next sequence")
-                        : new Outcome.Done(likeness == Likeness.UNKNOWN));
+                        : new Outcome.Done(verdict == DuplicateVerdict.UNKNOWN));
     }
 
     /** Only a batch with a digest shows that the cluster is at level 4, and so may be remembered. */
-    void commit(StagedBatch batch, long atMillis, long ration) {
+    void commit(StagedBatch batch, long atMillis, long quota) {
         remove(batch);
         StagedDigest digest = batch.digest();
         if (digest != null) {
@@ -157,7 +157,7 @@ public final class StagedParts {
         }
         while (committed.size() > COMMITTED_AT_ANY_AGE
                 && (committed.size() > MOST_COMMITTED
-                        || committedBytes() > ration
+                        || committedBytes() > quota
                         || atMillis - committed.firstEntry().getValue().atMillis() > REMEMBERED_MILLIS)) {
             committed.pollFirstEntry();
         }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One tablet's streams, and the checks that make each batch count once (rule R2). */
 public final class Streams {
-    /** Part of the format, since it decides which logged opens the ration refuses. */
+    /** Part of the format, since it decides which logged opens the quota refuses. */
     private static final int ENTRY_BYTES = 200;
 
     /** Cursors are counted in steps, so that one that gains a digit is hardly ever refused for it. */
@@ -166,8 +166,8 @@ public final class Streams {
         return lastToken;
     }
 
-    /** The streams may not grow past {@code ration} bytes. */
-    Outcome open(LogRecord.Open open, long atMillis, long ration) {
+    /** The streams may not grow past {@code quota} bytes. */
+    Outcome open(LogRecord.Open open, long atMillis, long quota) {
         StreamEntry old = copyOf(open.stream());
         if (old != null && old.writer().equals(open.writer())) {
             return new Outcome.Opened(stateOf(old));
@@ -193,7 +193,7 @@ public final class Streams {
                     open.stream(),
                     "would pass the limit of " + Limits.MAX_STREAMS_PER_TABLET + " streams a tablet; delete some");
         }
-        if (old == null && sizeBytes() >= ration) {
+        if (old == null && sizeBytes() >= quota) {
             return noRoom(open, open.stream());
         }
         if (old != null) {
@@ -292,7 +292,7 @@ public final class Streams {
     }
 
     /** Why a writer that was shown this token can append nothing, if it cannot. */
-    public Optional<Outcome.Refused> obstacleTo(TabletRef tablet, String stream, long token) {
+    public Optional<Outcome.Refused> refusalFor(TabletRef tablet, String stream, long token) {
         LiveStream entry = appendedTo(stream);
         return entry == null || entry.token() != counterOf(stream, token)
                 ? Optional.of(refuseWriter(tablet, stream, entry != null))
@@ -306,7 +306,7 @@ public final class Streams {
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
-    Verdict append(LogRecord.Append append, long ration, FormerSchemas schemas, RecentBatches recent) {
+    Verdict append(LogRecord.Append append, long quota, FormerSchemas schemas, RecentBatches recent) {
         LiveStream entry = appendedTo(append.stream());
         if (entry == null || entry.token() != append.token()) {
             return new Refused(refuseWriter(append.tablet(), append.stream(), entry != null));
@@ -324,13 +324,13 @@ public final class Streams {
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
             return new Duplicate(!hasCursorOf(append, entry.entry()) && !recent.include(entry, append));
         }
-        Optional<Outcome.Refused> outdated = schemas.obstacleTo(append.schemaId());
+        Optional<Outcome.Refused> outdated = schemas.refusalFor(append.schemaId());
         if (outdated.isPresent() && append.rows() > 0) {
             return new Refused(outdated.get());
         }
         String cursor = append.cursor();
         long growth = cursor == null ? 0 : cursorBytes(cursor.length()) - cursorBytes(entry.cursorLength());
-        if (growth > 0 && sizeBytes() >= ration) {
+        if (growth > 0 && sizeBytes() >= quota) {
             return new Refused(noRoom(append, append.stream()));
         }
         entryBytes += growth;
@@ -346,10 +346,11 @@ public final class Streams {
     private static Verdict repeated(
             LogRecord.Append append, LiveStream stream, FormerSchemas schemas, RecentBatches recent) {
         StreamEntry entry = stream.entry();
-        Likeness likeness = recent.include(stream, append)
-                ? Likeness.SAME
+        DuplicateVerdict verdict = recent.include(stream, append)
+                ? DuplicateVerdict.SAME
                 : likenessOf(append, entry, rowAt(stream, append.offset(), recent), schemas);
-        if (likeness == Likeness.UNKNOWN && (append.offset() < stream.openedAt || recent.ruleOut(stream, append))) {
+        if (verdict == DuplicateVerdict.UNKNOWN
+                && (append.offset() < stream.openedAt || recent.ruleOut(stream, append))) {
             return new Refused(refuse(
                     ErrorCode.COMMIT_FORGOTTEN,
                     append,
@@ -358,8 +359,8 @@ public final class Streams {
                             + ", and cannot tell whether they are these. Nothing more was stored. If you sent these rows there before, carry on. Send new rows at offset "
                             + entry.nextOffset()));
         }
-        if (likeness != Likeness.OTHER) {
-            return new Duplicate(likeness == Likeness.UNKNOWN);
+        if (verdict != DuplicateVerdict.OTHER) {
+            return new Duplicate(verdict == DuplicateVerdict.UNKNOWN);
         }
         return new Refused(refuse(
                 ErrorCode.OFFSET_OVERLAP,
@@ -371,11 +372,11 @@ public final class Streams {
     }
 
     /** A repeat may be cut or joined differently, so only hashes that cover the very same offsets are compared. */
-    private static Likeness likenessOf(
+    private static DuplicateVerdict likenessOf(
             LogRecord.Append append, StreamEntry entry, @Nullable FirstRow first, FormerSchemas schemas) {
         SavedDigest digest = append.digest();
         Map<Range, Long> sent = digest == null ? Map.of() : hashesOf(digest, append.offset(), append.rows());
-        var compared = new HashMap<Range, Likeness>();
+        var compared = new HashMap<Range, DuplicateVerdict>();
         ObjIntConsumer<Map<Range, Long>> compare = (stored, schemaId) -> stored.forEach((range, hash) -> {
             Long own = sent.get(range);
             if (own != null) {
@@ -389,12 +390,12 @@ public final class Streams {
         if (last != null) {
             compare.accept(hashesOf(last.digest(), entry.nextOffset() - last.rows(), last.rows()), last.schemaId());
         }
-        if (compared.containsValue(Likeness.OTHER)) {
-            return Likeness.OTHER;
+        if (compared.containsValue(DuplicateVerdict.OTHER)) {
+            return DuplicateVerdict.OTHER;
         }
         return hasCursorOf(append, entry)
-                ? compared.getOrDefault(new Range(append.offset(), append.rows()), Likeness.UNKNOWN)
-                : Likeness.UNKNOWN;
+                ? compared.getOrDefault(new Range(append.offset(), append.rows()), DuplicateVerdict.UNKNOWN)
+                : DuplicateVerdict.UNKNOWN;
     }
 
     private static boolean hasCursorOf(LogRecord.Append append, StreamEntry entry) {

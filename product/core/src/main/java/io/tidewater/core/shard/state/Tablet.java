@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's part of one shard. Tablets compare by identity, so a table made again under its name is another. */
 public final class Tablet {
-    /** That of {@link Manifest#tablets}. */
+    /** That of {@link ShardState#tablets}. */
     static final Comparator<Tablet> MANIFEST_ORDER = Comparator.comparingLong(tablet -> tablet.place);
 
     /** {@link WriterTokens} have room for five times as many. */
@@ -77,7 +77,11 @@ public final class Tablet {
      * from the lost one's, so they start from the shard's incarnation, which all of a table's tablets are made in.
      */
     static Tablet empty(
-            TableDefinition definition, int index, long incarnation, PackReferences holdings, @Nullable Home home) {
+            TableDefinition definition,
+            int index,
+            long incarnation,
+            PackReferences packReferences,
+            @Nullable Home home) {
         var tablet = new Tablet(
                 definition,
                 index,
@@ -85,14 +89,14 @@ public final class Tablet {
                 List.of(),
                 List.of(),
                 List.of(),
-                new Generations(holdings, 0, List.of(), List.of(), 1),
+                new Generations(packReferences, 0, List.of(), List.of(), 1),
                 List.of(),
                 home);
         tablet.renumber(GenerationNumbering.firstIn(incarnation));
         return tablet;
     }
 
-    static Tablet restore(SavedTablet saved, List<Schema> allSchemas, PackReferences holdings) {
+    static Tablet restore(SavedTablet saved, List<Schema> allSchemas, PackReferences packReferences) {
         var definition = new TableDefinition(
                 saved.table(),
                 saved.tableId(),
@@ -102,7 +106,7 @@ public final class Tablet {
                 saved.folderSalt(),
                 SavedRules.restore(saved.rules()));
         var generations = new Generations(
-                holdings,
+                packReferences,
                 saved.retiredThrough(),
                 saved.merges().stream().map(SavedMerge::restore).toList(),
                 saved.generations().stream().map(SavedGeneration::restore).toList(),

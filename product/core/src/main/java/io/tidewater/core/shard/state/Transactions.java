@@ -80,7 +80,9 @@ public final class Transactions {
             if (past.token() == commit.token() && past.number() == commit.number()) {
                 return Optional.of(answer(
                         commit,
-                        hasAnotherCount(commit, entry) ? Likeness.OTHER : commit.likenessTo(past, entry, schemas)));
+                        hasAnotherCount(commit, entry)
+                                ? DuplicateVerdict.OTHER
+                                : commit.likenessTo(past, entry, schemas)));
             }
         }
         // That number is stored, but not what it held. Success would drop the rows of a caller that reuses a handle.
@@ -120,7 +122,7 @@ public final class Transactions {
     }
 
     /** Gives the refusal, if there is one. A record that names another holder than the present one changes nothing. */
-    Optional<Outcome> hold(LogRecord.Hold hold, long ration) {
+    Optional<Outcome> hold(LogRecord.Hold hold, long quota) {
         SavedTransaction entry = named(hold.name());
         if (entry.stopped()) {
             return Optional.of(refuse(
@@ -130,7 +132,7 @@ public final class Transactions {
                             + table + " " + hold.name() + "`, and commit the cursor that fits them"));
         }
         if (!entries.containsKey(hold.name())
-                && (entries.size() >= Limits.MAX_TRANSACTIONS_PER_TABLE || sizeBytes >= ration)) {
+                && (entries.size() >= Limits.MAX_TRANSACTIONS_PER_TABLE || sizeBytes >= quota)) {
             return Optional.of(noRoom(hold.name()));
         }
         if (entry.token() == hold.replaces()) {
@@ -163,17 +165,17 @@ public final class Transactions {
         return Outcome.DONE;
     }
 
-    /** Like {@link #settled}, for the commit's record, which must also be within the ration. */
-    Optional<Outcome> obstacleTo(CommitAttempt commit, long ration, FormerSchemas schemas) {
+    /** Like {@link #settled}, for the commit's record, which must also be within the quota. */
+    Optional<Outcome> refusalFor(CommitAttempt commit, long quota, FormerSchemas schemas) {
         return settled(commit, schemas)
-                .or(() -> sizeBytes >= ration
+                .or(() -> sizeBytes >= quota
                                 && cursorBytes(commit.cursor())
                                         > cursorBytes(named(commit.name()).cursor())
                         ? Optional.of(noRoom(commit.name()))
                         : Optional.empty());
     }
 
-    /** Takes a commit that has no {@link #obstacleTo obstacle}. */
+    /** Takes a commit that has no {@link #refusalFor obstacle}. */
     void take(CommitAttempt commit, long rows, long atMillis) {
         SavedTransaction old = named(commit.name());
         CommitContents own = commit.contents();
@@ -220,8 +222,8 @@ public final class Transactions {
                 && lastRows.getOrDefault(entry.name(), sent.rows()) != sent.rows();
     }
 
-    private Outcome answer(CommitAttempt repeat, Likeness likeness) {
-        return switch (likeness) {
+    private Outcome answer(CommitAttempt repeat, DuplicateVerdict verdict) {
+        return switch (verdict) {
             case SAME -> Outcome.DONE;
             case OTHER ->
                 refuse(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class UnfinishedRestores {
     private UnfinishedRestores() {}
 
-    static @Nullable Outcome obstacleTo(LogRecord.OfTablet record, TableDefinition table) {
+    static @Nullable Outcome refusalFor(LogRecord.OfTablet record, TableDefinition table) {
         String source = table.rules().restoring();
         if (record instanceof LogRecord.Drop drop
                 && drop.restoring() != null

@@ -16,19 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A manifest's tablets as replies. They are true of the instant at which its last object was stored. */
 public final class Views {
-    private final Manifest manifest;
+    private final ShardState state;
     private final ObjectStore store;
     private final LongSupplier readableUntilMillis;
     private final BiPredicate<TableDefinition, BaseTable> isWithheld;
 
     /** @param isWithheld whether a version's location could lead a stock reader to wrong rows */
     public Views(
-            Manifest manifest,
+            ShardState state,
             ObjectStore store,
             LongSupplier readableUntilMillis,
             BiPredicate<TableDefinition, BaseTable> isWithheld) {
         this.isWithheld = isWithheld;
-        this.manifest = manifest;
+        this.state = state;
         this.store = store;
         this.readableUntilMillis = readableUntilMillis;
     }
@@ -77,12 +77,12 @@ public final class Views {
                 .map(merge -> new Merge(
                         merge.tablet(), numbering.shown(merge.from()), numbering.shown(merge.to()), merge.files()))
                 .toList();
-        LogRecord.Claim claim = manifest.claim();
+        LogRecord.Claim claim = state.claim();
         return new Reply.TabletView(
                 withoutSchemas ? tablet.definition().withSchemas(List.of()) : tablet.definition(),
                 tablet.index(),
-                manifest.shard().name(),
-                manifest.epoch(),
+                state.shard().name(),
+                state.epoch(),
                 claim == null ? "" : claim.address(),
                 numbering.shown(rows.retiredThrough()),
                 merges,

@@ -17,7 +17,7 @@ import io.tidewater.core.lease.SchemaCache;
 import io.tidewater.core.pool.KnownSchemas;
 import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.KnownTablet;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,12 +31,12 @@ class SchemaFeedTest {
 
     @Test
     void theSchemasOfDroppedTablesAreNotKept() {
-        var manifest = new Manifest(Snapshot.empty(SHARD));
-        feed = new SchemaFeed(manifest, known.lease());
-        create(manifest, 0);
+        var state = new ShardState(Snapshot.empty(SHARD));
+        feed = new SchemaFeed(state, known.lease());
+        create(state, 0);
         for (int table = 1; table <= TABLES; table++) {
-            create(manifest, table);
-            log(manifest, new LogRecord.Remove(name(table), id(table), 0, List.of()));
+            create(state, table);
+            log(state, new LogRecord.Remove(name(table), id(table), 0, List.of()));
         }
 
         assertThat(isRemembered(0)).isTrue();
@@ -46,10 +46,10 @@ class SchemaFeedTest {
     @Test
     void theSchemasOfAShardThatHasMovedAwayAreNotKept() {
         for (int table = 0; table < TABLES; table++) {
-            var manifest = new Manifest(Snapshot.empty(SHARD));
+            var state = new ShardState(Snapshot.empty(SHARD));
             SchemaCache lease = known.lease();
-            feed = new SchemaFeed(manifest, lease);
-            create(manifest, table);
+            feed = new SchemaFeed(state, lease);
+            create(state, table);
             lease.close();
         }
 
@@ -58,7 +58,7 @@ class SchemaFeedTest {
 
     @Test
     void aBindingFollowsItsTabletToTheShardsNextTimeHere() {
-        var first = new Manifest(Snapshot.empty(SHARD));
+        var first = new ShardState(Snapshot.empty(SHARD));
         SchemaCache lease = known.lease();
         feed = new SchemaFeed(first, lease);
         create(first, 0);
@@ -70,7 +70,7 @@ class SchemaFeedTest {
         assertThat(feed.tabletOf(before)).isSameAs(first.named(name(0), 0));
         assertThat(binding.tablet(_ -> null)).as("with no look-up").isSameAs(before);
 
-        var second = new Manifest(first.snapshot());
+        var second = new ShardState(first.snapshot());
         var next = new SchemaFeed(second, known.lease());
         assertThat(next.tabletOf(before)).as("the earlier owner's tablet").isNull();
         lease.close();
@@ -81,13 +81,13 @@ class SchemaFeedTest {
 
     @Test
     void aBindingLosesATabletThatIsDropped() {
-        var manifest = new Manifest(Snapshot.empty(SHARD));
-        feed = new SchemaFeed(manifest, known.lease());
-        create(manifest, 0);
+        var state = new ShardState(Snapshot.empty(SHARD));
+        feed = new SchemaFeed(state, known.lease());
+        create(state, 0);
         Binding binding = bind(0);
         KnownTablet before = binding.tablet(known::find);
 
-        log(manifest, new LogRecord.Drop(new TabletRef(name(0), id(0), 0)));
+        log(state, new LogRecord.Drop(new TabletRef(name(0), id(0), 0)));
 
         assertThat(feed.tabletOf(before)).isNull();
         assertThat(binding.tablet(known::find)).isNull();
@@ -98,10 +98,10 @@ class SchemaFeedTest {
                 new Call.Append(name(table), id(table), 0, "s", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0]));
     }
 
-    private void create(Manifest manifest, int table) {
+    private void create(ShardState state, int table) {
         var definition = new TableDefinition(name(table), id(table), 1, List.of(Schema.parse("id long")), List.of());
-        log(manifest, new LogRecord.Create(definition, new BaseTable("v0", null, null, false), 0));
-        feed.remember(manifest.named(name(table), 0));
+        log(state, new LogRecord.Create(definition, new BaseTable("v0", null, null, false), 0));
+        feed.remember(state.named(name(table), 0));
         assertThat(isRemembered(table)).isTrue();
     }
 
@@ -109,8 +109,8 @@ class SchemaFeedTest {
         return known.find(new TabletRef(name(table), id(table), 0)) != null;
     }
 
-    private void log(Manifest manifest, LogRecord record) {
-        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, 0, 0, List.of(record)));
+    private void log(ShardState state, LogRecord record) {
+        state.apply(new LogObject(SHARD.name(), state.position() + 1, 0, 0, List.of(record)));
         feed.forgetDropped();
     }
 

@@ -13,19 +13,19 @@ import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.memory.DecodingMemory;
+import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.pack.PackBuilder;
-import io.tidewater.core.pool.WorkerPool;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.NodeMemory;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.ShardState;
+import io.tidewater.core.workers.WorkerPool;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
 import java.lang.reflect.Proxy;
@@ -103,9 +103,9 @@ class PackWriterTest {
                 fake(Lake.class, _ -> codec),
                 fake(PackCache.class, _ -> null),
                 null);
-        var manifest = new Manifest(Snapshot.empty(ShardId.root(0, 1)));
+        var state = new ShardState(Snapshot.empty(ShardId.root(0, 1)));
         return new ShardContext(
-                manifest, env, Settings.defaults(), new Counters(), null, new Stalls(loop), () -> Duration.ZERO);
+                state, env, Settings.defaults(), new Counters(), null, new Stalls(loop), () -> Duration.ZERO);
     }
 
     /** Packing calls just one method of each port. */

@@ -20,13 +20,13 @@ import org.junit.jupiter.api.Test;
 class AgendaTest {
     private static final ShardId SHARD = ShardId.root(0, 1);
 
-    private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
-    private Agenda agenda = new Agenda(manifest);
+    private final ShardState state = new ShardState(Snapshot.empty(SHARD));
+    private Agenda agenda = new Agenda(state);
 
     @Test
     void aNewOwnerLooksAtEveryTabletOnceInTheManifestsOrder() {
         List.of("c", "a", "b").forEach(this::create);
-        agenda = new Agenda(manifest);
+        agenda = new Agenda(state);
 
         assertThat(round(0, Map.of())).containsExactly("c", "a", "b");
         assertThat(round(1_000_000, Map.of())).isEmpty();
@@ -63,8 +63,8 @@ class AgendaTest {
         append.accept(2);
 
         assertThat(round(4, Map.of())).containsExactly("a");
-        assertThat(manifest.rowsAdded()).isEqualTo(3);
-        assertThat(manifest.lastGrown()).as("of the last object alone").isEmpty();
+        assertThat(state.rowsAdded()).isEqualTo(3);
+        assertThat(state.lastGrown()).as("of the last object alone").isEmpty();
     }
 
     @Test
@@ -116,7 +116,7 @@ class AgendaTest {
     }
 
     private void log(LogRecord record) {
-        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, 0, 0, List.of(record)));
+        state.apply(new LogObject(SHARD.name(), state.position() + 1, 0, 0, List.of(record)));
         agenda.noteChanges();
     }
 

@@ -33,8 +33,8 @@ class ReconcilerTest {
             .findFirst()
             .orElseThrow();
 
-    private final Manifest home = shardOf(HOME);
-    private final Manifest away = shardOf(AWAY);
+    private final ShardState home = shardOf(HOME);
+    private final ShardState away = shardOf(AWAY);
 
     @Test
     void aTabletThatLostPublishedMergesDropsTheirRowsAndNumbersOnFromThem() {
@@ -124,13 +124,13 @@ class ReconcilerTest {
         log(away, new LogRecord.Append(AWAY, STREAM, 1, 0, 1, 0, null, 1, new byte[1], null));
     }
 
-    private static Manifest shardOf(TabletRef tablet) {
-        return new Manifest(Snapshot.empty(new ShardMap(2).shardAt(HashSpace.positionOf(NAME, tablet.index()))));
+    private static ShardState shardOf(TabletRef tablet) {
+        return new ShardState(Snapshot.empty(new ShardMap(2).shardAt(HashSpace.positionOf(NAME, tablet.index()))));
     }
 
-    private static void log(Manifest manifest, LogRecord record) {
-        var object = new LogObject(manifest.shard().name(), manifest.position() + 1, 0, 0, List.of(record));
-        assertThat(manifest.apply(object).getFirst()).isNotInstanceOf(Outcome.Refused.class);
+    private static void log(ShardState state, LogRecord record) {
+        var object = new LogObject(state.shard().name(), state.position() + 1, 0, 0, List.of(record));
+        assertThat(state.apply(object).getFirst()).isNotInstanceOf(Outcome.Refused.class);
     }
 
     private static BaseTable base(String key) {

@@ -37,7 +37,7 @@ class TransactionsTest {
     private static final TableName NAME = TableName.parse("web.visits");
     private static final TabletRef HOME = new TabletRef(NAME, "id", 0);
 
-    private Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+    private ShardState state = new ShardState(Snapshot.empty(SHARD));
     private long nowMillis;
 
     TransactionsTest() {
@@ -135,7 +135,7 @@ class TransactionsTest {
         log(new LogRecord.Unstaged(HOME, batch(0, "second"), List.of("file")));
 
         assertThat(home().staged().batches()).containsExactly(batch(0, "first"));
-        assertThat(manifest.garbage().files()).isEmpty();
+        assertThat(state.garbage().files()).isEmpty();
     }
 
     @Test
@@ -168,7 +168,7 @@ class TransactionsTest {
         log(new LogRecord.Unstaged(HOME, batch, List.of("file")));
 
         assertThat(job().rows()).isEqualTo(5);
-        assertThat(manifest.garbage().files()).containsExactly("list");
+        assertThat(state.garbage().files()).containsExactly("list");
     }
 
     @Test
@@ -202,9 +202,9 @@ class TransactionsTest {
     }
 
     @Test
-    void theRationStopsGrowthAndNotTheNextRunOfAJob() {
+    void theQuotaStopsGrowthAndNotTheNextRunOfAJob() {
         log(new LogRecord.Staged(HOME, batch(0, "first"), 1, 40));
-        log(new LogRecord.Ration(100L));
+        log(new LogRecord.Quota(100L));
 
         assertRefused(new LogRecord.Hold(HOME, "another", 9, 0), ErrorCode.LIMIT_EXCEEDED);
         assertRefused(new LogRecord.Staged(HOME, batch(1, "second"), 2, 40), ErrorCode.LIMIT_EXCEEDED);
@@ -218,7 +218,7 @@ class TransactionsTest {
         log(commit(1, 1, "a", 7));
         log(new LogRecord.Staged(HOME, batch(0, "first"), 1, 40));
 
-        var _ = new Reconciler(List.of(manifest), Set.of(SHARD), 0);
+        var _ = new Reconciler(List.of(state), Set.of(SHARD), 0);
 
         assertThat(home().staged().isEmpty()).isTrue();
         assertRefused(commit(1, 2, "b", 7), ErrorCode.TRANSACTION_FENCED);
@@ -229,9 +229,9 @@ class TransactionsTest {
     @Test
     void aNameWhoseRowsAreLostIsStoppedUntilItIsDeleted() {
         log(commit(1, 1, "a", 7));
-        manifest = new Manifest(manifest.snapshot().withoutRows());
+        state = new ShardState(state.snapshot().withoutRows());
 
-        var _ = new Reconciler(List.of(manifest), Set.of(SHARD), 0);
+        var _ = new Reconciler(List.of(state), Set.of(SHARD), 0);
 
         assertRefused(new LogRecord.Hold(HOME, "job", 2, 0), ErrorCode.TRANSACTION_FENCED);
         log(new LogRecord.Forget(HOME, "job", 0));
@@ -274,7 +274,7 @@ class TransactionsTest {
     }
 
     private Tablet home() {
-        return manifest.find(HOME);
+        return state.find(HOME);
     }
 
     private SavedTransaction job() {
@@ -289,11 +289,10 @@ class TransactionsTest {
     }
 
     private Outcome log(LogRecord record) {
-        Outcome outcome = manifest.apply(
-                        new LogObject(SHARD.name(), manifest.position() + 1, 0, nowMillis, List.of(record)))
+        Outcome outcome = state.apply(new LogObject(SHARD.name(), state.position() + 1, 0, nowMillis, List.of(record)))
                 .getFirst();
-        Snapshot saved = manifest.snapshot();
-        manifest = new Manifest(Snapshot.decode(saved.key(), saved.encode()));
+        Snapshot saved = state.snapshot();
+        state = new ShardState(Snapshot.decode(saved.key(), saved.encode()));
         return outcome;
     }
 }

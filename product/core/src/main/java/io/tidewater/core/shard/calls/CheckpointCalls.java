@@ -1,0 +1,246 @@
+package io.tidewater.core.shard.calls;
+
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.Reply.Progress;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.log.ShardLog.Pace;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.shard.context.Replies;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.maintenance.Scrubber;
+import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.merge.StoredOffers;
+import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Publisher;
+import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.Views;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
+public final class CheckpointCalls {
+    /** Enough for a pass in a burst. No more, since a job whose node fails meanwhile has no ticket, and must seal again. */
+    private static final Duration RECEIPT_WAIT = Duration.ofSeconds(1);
+
+    private final ShardContext context;
+    private final Lookup lookup;
+    private final Views views;
+    private final Merger merger;
+    private final Publisher publisher;
+    private final PublishWaiters waiters;
+    private final Scrubber scrubber;
+    private final CheckpointWaits waits;
+
+    public CheckpointCalls(
+            ShardContext context,
+            Lookup lookup,
+            Views views,
+            Merger merger,
+            Publisher publisher,
+            PublishWaiters waiters,
+            Scrubber scrubber,
+            CheckpointWaits waits) {
+        this.context = context;
+        this.lookup = lookup;
+        this.views = views;
+        this.merger = merger;
+        this.publisher = publisher;
+        this.waiters = waiters;
+        this.scrubber = scrubber;
+        this.waits = waits;
+    }
+
+    /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
+    public CompletableFuture<Reply> seal(Call.Seal call) {
+        context.counters().increment(Counters.Count.SEALS);
+        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
+        CompletableFuture<Outcome> logged = context.log().sealFirst(ref, () -> {
+            Tablet known = context.state().find(ref);
+            if (call.trigger() && known != null) {
+                merger.triggerAheadOfSeal(known);
+            }
+        });
+        return logged.thenCompose(outcome -> {
+            if (!(outcome instanceof Outcome.Sealed sealed)) {
+                return Futures.completed(Replies.of(outcome));
+            }
+            return lookup.expected(
+                            new TabletRef(call.table(), sealed.tableId(), call.tablet()), tablet -> !tablet.hasIntent())
+                    .thenCompose(tablet -> {
+                        if (!call.trigger()) {
+                            return Futures.completed(replyTo(sealed, tablet));
+                        }
+                        merger.trigger(tablet);
+                        return sealed.tablets() == 1
+                                ? onceMerged(sealed, tablet)
+                                : Futures.completed(replyTo(sealed, tablet));
+                    });
+        });
+    }
+
+    /**
+     * Holds a seal's reply briefly, so that its receipt covers it. That spares the job a watch, and the log the write that
+     * would prove the watch (rule R6). Whatever else happens, the ticket is given as it stood when the seal was logged.
+     */
+    private CompletableFuture<Reply> onceMerged(Outcome.Sealed sealed, Tablet tablet) {
+        Reply ticket = replyTo(sealed, tablet);
+        List<Long> generations = List.of(sealed.generation());
+        CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
+        waits.watching(tablet, () -> isPublished(tablet, generations), woken);
+        return context.env()
+                .loop()
+                .cancelAfter(RECEIPT_WAIT, woken)
+                .handle((_, failure) -> failure == null && !tablet.isDropped() ? replyTo(sealed, tablet) : ticket);
+    }
+
+    private Reply replyTo(Outcome.Sealed sealed, Tablet tablet) {
+        return new Reply.Sealed(
+                sealed.tableId(),
+                sealed.tablets(),
+                tablet.numbering().shown(sealed.generation()),
+                tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
+                tablet.isHome() ? context.state().origin() : null);
+    }
+
+    public CompletableFuture<Reply> compact(Call.Compact call) {
+        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
+        Tablet known = context.state().find(ref);
+        if (known != null && known.generations().hasSealed()) {
+            merger.trigger(known);
+        }
+        return lookup.confirmed(ref).thenApply(tablet -> {
+            merger.trigger(tablet);
+            return Objects.requireNonNullElse(progressOf(tablet), new Progress(Progress.State.DONE, 0, null, null));
+        });
+    }
+
+    /** @param abandoned completes, on any thread, if the caller goes away */
+    public CompletableFuture<Reply> watch(Call.Watch call, CompletableFuture<?> abandoned) {
+        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
+        long proof = context.log().nextUnsent();
+        return lookup.expected(ref, tablet -> isCurrent(tablet, call) && wasSealed(tablet, generationsOf(tablet, call)))
+                .thenCompose(tablet -> {
+                    if (tablet.isHome() && call.origin() == null) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_TICKET,
+                                "the ticket lacks the origin that its seal gave, so nothing shows that it is of this history of "
+                                        + call.table()
+                                        + ". Send that too, or upgrade the client and take a new checkpoint");
+                    }
+                    if (!isCurrent(tablet, call)) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_TICKET,
+                                "the ticket was sealed before " + call.table()
+                                        + " lost part of its log,"
+                                        + " so its rows may be gone. Let writers resume, and take a new checkpoint");
+                    }
+                    List<Long> generations = generationsOf(tablet, call);
+                    if (!wasSealed(tablet, generations)) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_TICKET,
+                                "the ticket names generations " + call.generations() + ", but " + call.table() + " has "
+                                        + tablet.definition().tablets() + " tablets and tablet " + tablet.index()
+                                        + " is sealed through "
+                                        + tablet.numbering()
+                                                .shown(tablet.generations().sealedThrough()));
+                    }
+                    long own = generations.get(tablet.index());
+                    if (own > tablet.generations().mergedThrough()) {
+                        merger.trigger(tablet);
+                    }
+                    publisher.want(tablet, own);
+                    CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
+                    waits.watching(tablet, () -> isPublished(tablet, generations), woken);
+                    Scheduler.Timer expiry = context.env()
+                            .loop()
+                            .schedule(Duration.ofMillis(call.waitMillis()), () -> woken.complete(null));
+                    abandoned.whenCompleteAsync(
+                            (_, _) -> woken.cancel(false), context.env().loop());
+                    return woken.whenComplete((_, _) -> expiry.cancel()).thenCompose(_ -> {
+                        // A receipt says how long it stays readable, and an expired watch may be waiting at a stale
+                        // owner.
+                        boolean proven = context.state().position() >= proof && isPublished(tablet, generations);
+                        return proven
+                                ? Futures.done()
+                                : context.log().barrier(isPublished(tablet, generations) ? Pace.NOW : Pace.GATHER);
+                    });
+                })
+                .thenApply(_ -> {
+                    Tablet tablet = lookup.existing(ref);
+                    List<Long> generations = generationsOf(tablet, call);
+                    return isPublished(tablet, generations)
+                            ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? views.receipt(tablet) : null)
+                            : merger.progressOf(tablet, generations.get(tablet.index()));
+                });
+    }
+
+    /** That a merge is published stays true, so the answer needs no write of its own. */
+    public CompletableFuture<Reply> offer(Call.Offer call) {
+        var ref = new TabletRef(call.table(), call.tableId(), 0);
+        return lookup.expected(ref, _ -> true)
+                .thenCompose(
+                        home -> StoredOffers.fetch(context, call).thenCompose(merges -> publisher.offer(home, merges)))
+                .thenApply(_ -> {
+                    lookup.existing(ref);
+                    return new Reply.Done();
+                });
+    }
+
+    public CompletableFuture<Reply> read(Call.ReadTablet call) {
+        return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
+                .thenApply(tablet -> views.tablet(
+                        tablet,
+                        call.withRows(),
+                        call.withoutSchemas(),
+                        stateOf(tablet),
+                        context.stalls().oldestOf(call.table()).orElse(null)));
+    }
+
+    /** A shard's status tells of one tablet's trouble only. */
+    private @Nullable Progress stateOf(Tablet tablet) {
+        return scrubber.problemOf(tablet)
+                .map(lack -> new Progress(Progress.State.FAILING, 0, lack, null))
+                .orElseGet(() -> progressOf(tablet));
+    }
+
+    private @Nullable Progress progressOf(Tablet tablet) {
+        Generations rows = tablet.generations();
+        return rows.retiredThrough() == rows.sealedThrough() || merger.isResting(tablet)
+                ? null
+                : merger.progressOf(tablet, rows.sealedThrough());
+    }
+
+    /** The home seals first, so a loss that kept its seal kept every row that the ticket promises. */
+    private boolean isCurrent(Tablet tablet, Call.Watch call) {
+        String origin = call.origin();
+        return tablet.numbering().includes(call.generations())
+                && (!tablet.isHome() || (origin != null && context.state().descendsFrom(origin)));
+    }
+
+    private static List<Long> generationsOf(Tablet tablet, Call.Watch call) {
+        return tablet.numbering().stored(call.generations());
+    }
+
+    private static boolean wasSealed(Tablet tablet, List<Long> generations) {
+        return generations.size() == tablet.definition().tablets()
+                && generations.stream().allMatch(generation -> generation >= 0)
+                && generations.get(tablet.index()) <= tablet.generations().sealedThrough();
+    }
+
+    private boolean isPublished(Tablet tablet, List<Long> generations) {
+        return tablet.isHome()
+                ? Receipt.reaches(tablet.home().published(), generations) && !publisher.holdsBack(tablet)
+                : tablet.generations().retiredThrough() >= generations.get(tablet.index());
+    }
+}

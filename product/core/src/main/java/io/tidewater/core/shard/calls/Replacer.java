@@ -1,0 +1,150 @@
+package io.tidewater.core.shard.calls;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.Filter;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.record.StagedCommit;
+import io.tidewater.core.port.Removal;
+import io.tidewater.core.port.TableChange;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.maintenance.Maintainer;
+import io.tidewater.core.shard.maintenance.RemovalJob;
+import io.tidewater.core.shard.publish.OwnCheckpoints;
+import io.tidewater.core.shard.publish.Publisher;
+import io.tidewater.core.shard.state.Tablet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+
+/**
+ * Commits a transaction's parts in place of the rows that pass a filter. The files are split beforehand, while appends go on, so that
+ * one record can then drop the old rows, add the new ones and save the cursor. Runs on the loop.
+ */
+public final class Replacer {
+    private static final int BATCHES_AT_ONCE = 16;
+
+    private final ShardContext context;
+    private final Publisher publisher;
+    private final OwnCheckpoints checkpoints;
+    private final Maintainer maintainer;
+
+    public Replacer(ShardContext context, Publisher publisher, OwnCheckpoints checkpoints, Maintainer maintainer) {
+        this.context = context;
+        this.publisher = publisher;
+        this.checkpoints = checkpoints;
+        this.maintainer = maintainer;
+    }
+
+    /**
+     * @param publishOwn has the home's own rows published
+     * @param possible whether the commit could still count
+     */
+    CompletableFuture<Void> commit(
+            Tablet home,
+            Call.CommitParts call,
+            StagedCommit commit,
+            Supplier<CompletableFuture<Void>> publishOwn,
+            BooleanSupplier possible) {
+        String where = Objects.requireNonNull(call.replace());
+        TableDefinition table = home.definition();
+        return Futures.done()
+                .thenRun(() -> requireRight(home, call))
+                .thenCompose(_ -> context.resume(Futures.supplyAsync(
+                        () -> parse(where, table.schemas().get(namesOf(call, table)), table),
+                        context.env().background())))
+                .thenCompose(filter -> {
+                    var replacement = new TableChange.Replacement(where, namesOf(call, table), Removal.of(filter));
+                    Supplier<CompletableFuture<Void>> swap = () -> Futures.done()
+                            .thenRun(() -> requireRight(home, call))
+                            .thenCompose(_ -> publisher.publish(home, commit, replacement));
+                    return requireInside(table, commit, filter)
+                            // Every row that was acknowledged before the commit is to be replaced.
+                            .thenCompose(_ -> Futures.allOf(publishOwn.get(), checkpoints.fromTablet(1, home)))
+                            .thenCompose(_ ->
+                                    maintainer.run(home, RemovalJob.before(swap, replacement.removal(), possible)));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    /** The filter follows its columns through renames, as the holder's rows do. After any other change it is a conflict. */
+    private static Filter parse(String where, Schema then, TableDefinition table) {
+        Schema now = table.schema();
+        Filter meant = Filter.parse(where, then);
+        if (!then.equals(now) && meant.fields().stream().allMatch(column -> isAtMostRenamed(column, now))) {
+            return Filter.parse(Filter.renamed(where, then, now), now);
+        }
+        for (Field column : meant.fields()) {
+            if (!now.fields().contains(column)) {
+                throw new TidewaterException(
+                        ErrorCode.SCHEMA_CONFLICT,
+                        "column \"%s\" of %s has changed since this holder read the table, so nothing was replaced or stored. Open the transaction again, and give the filter by the columns that the table has now"
+                                .formatted(column.name(), table.name()));
+            }
+        }
+        return meant;
+    }
+
+    private static boolean isAtMostRenamed(Field column, Schema now) {
+        return now.findField(column.id())
+                        .filter(same -> same.type().equals(column.type()))
+                        .isPresent()
+                && now.fields().stream()
+                        .noneMatch(other ->
+                                other.id() != column.id() && other.name().equalsIgnoreCase(column.name()));
+    }
+
+    /** A column that has since taken a name from the filter is not the one that the holder means. */
+    private static int namesOf(Call.CommitParts call, TableDefinition table) {
+        return call.schemaId() == null
+                ? table.schemaId()
+                : table.history().lastWithNamesOf(table.upTo(call.schemaId()).schemaId());
+    }
+
+    private static void requireRight(Tablet home, Call.CommitParts call) {
+        if (call.needsPermit() && !home.definition().rules().writersMayReplace()) {
+            throw new TidewaterException(
+                    ErrorCode.FORBIDDEN,
+                    "replacing rows of " + call.table()
+                            + " needs the admin role, unless an admin has run `tidewater table allow-replace "
+                            + call.table() + "`");
+        }
+    }
+
+    /** Such rows would stay when the same replacement is made again, and so be doubled. */
+    private CompletableFuture<Void> requireInside(TableDefinition table, StagedCommit commit, Filter filter) {
+        Environment env = context.env();
+        CompletableFuture<Long> outside = Futures.completed(0L);
+        for (List<StagedBatch> some : commit.batches().stream()
+                .gather(Gatherers.windowFixed(BATCHES_AT_ONCE))
+                .toList()) {
+            outside = outside.thenCompose(before -> context.resume(Futures.all(some.stream()
+                                    .map(batch -> FileList.fetch(env.store(), batch.listKey(), env.background()))
+                                    .toList())
+                            .thenCompose(lists -> env.lake()
+                                    .countOutside(
+                                            table,
+                                            lists.stream().flatMap(List::stream).toList(),
+                                            filter)))
+                    .thenApply(rows -> before + rows));
+        }
+        return outside.thenAccept(rows -> {
+            if (rows > 0) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_ROWS,
+                        rows + " of the commit's " + commit.rows()
+                                + " rows do not pass the filter that it replaces by, so nothing was committed");
+            }
+        });
+    }
+}

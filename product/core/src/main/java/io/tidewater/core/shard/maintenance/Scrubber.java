@@ -1,0 +1,166 @@
+package io.tidewater.core.shard.maintenance;
+
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.BaseFiles;
+import io.tidewater.core.shard.state.ReferencedObjects;
+import io.tidewater.core.shard.state.Tablet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks once for each upload that a shard names when it is taken, and then for its base tables' files. A copy that was
+ * made while nodes ran replays like a sound one, and would seem healthy until somebody read it. Runs on the loop.
+ */
+public final class Scrubber {
+    /** On S3 that is about 200 reads a second, which nothing else notices. */
+    private static final int AT_ONCE = 4;
+
+    /** Base tables take some work to read, so they wait an interval for the takeover to pass, and then go slowly. */
+    private static final int TABLES_PER_SWEEP_INTERVAL = 200;
+
+    private record Need(Tablet tablet, String key) {
+        boolean stands() {
+            return ReferencedObjects.of(tablet).anyMatch(key::equals);
+        }
+    }
+
+    private final ShardContext context;
+    private final Queue<Tablet> unvisited = new ArrayDeque<>();
+    private final Set<String> packs = new HashSet<>();
+    private final Queue<Need> unseen = new ArrayDeque<>();
+    private final Map<Need, String> missing = new LinkedHashMap<>();
+    private final BaseFiles baseFiles;
+    private final Queue<Tablet> unread = new ArrayDeque<>();
+    private final Map<Tablet, String> missingInBase = new LinkedHashMap<>();
+    private int looking;
+
+    public Scrubber(ShardContext context) {
+        this.context = context;
+        this.baseFiles = new BaseFiles(context.env().store(), context.env().lake()::filesOf);
+    }
+
+    public void start() {
+        for (Tablet tablet : context.state().tablets()) {
+            unvisited.add(tablet);
+            if (tablet.isHome() && tablet.home().base().manifestListKey() != null) {
+                unread.add(tablet);
+            }
+        }
+        lookOn();
+        readSoon();
+    }
+
+    public Optional<String> problem() {
+        return problemAmong(_ -> true);
+    }
+
+    public Optional<String> problemOf(Tablet tablet) {
+        return problemAmong(tablet::equals);
+    }
+
+    private Optional<String> problemAmong(Predicate<Tablet> tablets) {
+        return missing.keySet().stream()
+                .filter(need -> tablets.test(need.tablet()) && need.stands())
+                .findFirst()
+                .map(need -> describe(need.tablet(), missing.get(need)))
+                .or(() -> missingInBase.keySet().stream()
+                        .filter(home -> tablets.test(home) && stands(home))
+                        .findFirst()
+                        .map(home -> describe(home, missingInBase.get(home))));
+    }
+
+    private static String describe(Tablet tablet, @Nullable String key) {
+        return tablet.ref().table() + " cannot be read: object " + key + " is missing";
+    }
+
+    private boolean stands(Tablet home) {
+        return home.equals(context.state().find(home.ref()));
+    }
+
+    /** Starts a round of the base tables that are still to be read, which ends with those that must be read again. */
+    private void readSoon() {
+        if (!unread.isEmpty()) {
+            context.chores().after(context.settings().sweepInterval(), () -> readNext(unread.size()));
+        }
+    }
+
+    private void readNext(int left) {
+        if (left == 0) {
+            readSoon();
+            return;
+        }
+        Duration pause = context.settings().sweepInterval().dividedBy(TABLES_PER_SWEEP_INTERVAL);
+        read(unread.remove()).thenRun(() -> context.chores().after(pause, () -> readNext(left - 1)));
+    }
+
+    /** A file is rightly deleted once a later version has replaced it, so a lack counts only in the current one. */
+    private CompletableFuture<Void> read(Tablet home) {
+        if (!stands(home)) {
+            missingInBase.remove(home);
+            return Futures.done();
+        }
+        BaseTable base = home.home().base();
+        return context.resume(baseFiles.lackOf(base)).handle((gone, failure) -> {
+            if (failure == null && gone.isEmpty()) {
+                missingInBase.remove(home);
+                return null;
+            }
+            if (failure == null && base.equals(home.home().base())) {
+                missingInBase.put(home, gone.get());
+            }
+            unread.add(home);
+            return null;
+        });
+    }
+
+    private void lookOn() {
+        while (looking < AT_ONCE && context.log().isOpen() && findUnseen()) {
+            looking++;
+            look(unseen.remove());
+        }
+    }
+
+    /** Tablets share packs. The cache starts empty, so a pack in it has been seen in the store. */
+    private boolean findUnseen() {
+        while (unseen.isEmpty() && !unvisited.isEmpty()) {
+            Tablet tablet = unvisited.remove();
+            ReferencedObjects.of(tablet)
+                    .filter(key -> key.startsWith(TableFolders.ALL)
+                            || (packs.add(key) && !context.env().cache().holds(key)))
+                    .forEach(key -> unseen.add(new Need(tablet, key)));
+        }
+        return !unseen.isEmpty();
+    }
+
+    /** One that is missing may be put back, so it is looked for again. */
+    private void look(Need need) {
+        context.resume(ReferencedObjects.lack(context.env().store(), need.key()))
+                .whenComplete((gone, failure) -> {
+                    looking--;
+                    if (failure == null && gone.isPresent() && need.stands()) {
+                        missing.put(need, gone.get());
+                    } else if (failure == null) {
+                        missing.remove(need);
+                    }
+                    if (failure != null || missing.containsKey(need)) {
+                        context.chores().after(context.settings().sweepInterval(), () -> {
+                            unseen.add(need);
+                            lookOn();
+                        });
+                    }
+                    lookOn();
+                });
+    }
+}

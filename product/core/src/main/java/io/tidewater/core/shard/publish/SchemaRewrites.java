@@ -1,0 +1,99 @@
+package io.tidewater.core.shard.publish;
+
+import io.tidewater.core.port.Lake.Upkeep;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Tablet;
+import java.time.Duration;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+
+/**
+ * Decides when a table's files are written again for stock readers, who misread some from before a schema change. It is
+ * put off while more changes may follow, so that they share one rewrite. But a reader who would be given such files starts
+ * it at once, and waits for it. Readers wait only once for each rewrite, so a large table's checkpoints go on meanwhile.
+ * Their receipts and the catalog then keep the version from those who would misread it.
+ *
+ * <p>All of this is a hint: a new owner starts again from the version's {@link Upkeep}.
+ */
+public final class SchemaRewrites {
+    /** Long enough for the next command of a migration. */
+    private static final Duration QUIET = Duration.ofSeconds(10);
+
+    public enum Phase {
+        /** The schema has just changed. */
+        PUT_OFF,
+        /** Nobody has asked for the table. */
+        UNASKED,
+        /** Readers are waiting. */
+        AWAITED,
+        /** They have waited long enough. */
+        OVERDUE
+    }
+
+    /** A class, so that a timer can tell its own from a later one. */
+    private static final class RewriteState {
+        Phase phase;
+
+        RewriteState(Phase phase) {
+            this.phase = phase;
+        }
+    }
+
+    private final ShardContext context;
+    private final PublishWaiters waiters;
+    private final Consumer<Tablet> onAwaited;
+    private final Rests rests;
+    private final Map<Tablet, RewriteState> rewrites = new WeakHashMap<>();
+
+    SchemaRewrites(ShardContext context, PublishWaiters waiters, Consumer<Tablet> onAwaited) {
+        this.context = context;
+        this.waiters = waiters;
+        this.onAwaited = onAwaited;
+        this.rests = new Rests(context, onAwaited);
+    }
+
+    /** Shrinking counts only once the table is at rest. */
+    public Upkeep upkeepOf(Tablet home) {
+        Upkeep upkeep =
+                context.env().lake().upkeepOf(home.definition(), home.home().base());
+        return upkeep == Upkeep.SHRINKING && !rests.isAtRest(home) ? Upkeep.NONE : upkeep;
+    }
+
+    /** Of a table whose upkeep is {@link Upkeep#RENEWAL}. */
+    public Phase phaseOf(Tablet home) {
+        RewriteState rewrite = rewrites.get(home);
+        return rewrite == null ? Phase.UNASKED : rewrite.phase;
+    }
+
+    /** Called for each new version. A change of schema does not make readers who are already waiting wait longer. */
+    void published(Tablet home, boolean altered) {
+        if (upkeepOf(home) != Upkeep.RENEWAL) {
+            rewrites.remove(home);
+        } else if (altered && phaseOf(home) != Phase.AWAITED) {
+            begin(home, Phase.PUT_OFF, QUIET, Phase.UNASKED);
+        }
+    }
+
+    /** Whether a reader who wants the current version should wait for a later one. The first to ask starts the rewrite. */
+    boolean holdsBack(Tablet home) {
+        Duration wait = context.settings().rewriteWait();
+        if (wait.isZero() || upkeepOf(home) != Upkeep.RENEWAL || phaseOf(home) == Phase.OVERDUE) {
+            return false;
+        }
+        if (phaseOf(home) != Phase.AWAITED) {
+            begin(home, Phase.AWAITED, wait, Phase.OVERDUE);
+            onAwaited.accept(home);
+        }
+        return true;
+    }
+
+    private void begin(Tablet home, Phase first, Duration time, Phase next) {
+        var rewrite = new RewriteState(first);
+        rewrites.put(home, rewrite);
+        context.chores().after(time, () -> {
+            rewrite.phase = next;
+            waiters.changed(home);
+        });
+    }
+}

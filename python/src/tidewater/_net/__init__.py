@@ -1,0 +1,1 @@
+"""Carries calls to the right node: connections, routes and retries."""

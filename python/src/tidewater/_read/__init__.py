@@ -1,0 +1,1 @@
+"""Takes checkpoints, and reads the rows of scans and receipts."""

@@ -1,0 +1,191 @@
+"""Rows that Arrow, pandas, Polars and DuckDB can open."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from importlib.util import find_spec
+from typing import TYPE_CHECKING, Any, Self
+
+import pyarrow as pa
+
+from .._errors import ErrorCode, TidewaterError
+from .._net._protocol import Message
+from .._net._session import Session
+from .._values._frames import to_polars
+from ._readers import in_duckdb
+from ._scan import count_rows, read_rows
+
+if TYPE_CHECKING:
+    import duckdb
+    import pandas
+    import polars
+
+
+def _has_uuids_in_a_list(arrow: pa.DataType, in_list: bool = False) -> bool:
+    """Arrow cannot give these to pandas."""
+    in_list |= pa.types.is_list(arrow) or pa.types.is_map(arrow)
+    parts = (arrow.field(at).type for at in range(arrow.num_fields))
+    return (in_list and arrow == pa.uuid()) or any(_has_uuids_in_a_list(part, in_list) for part in parts)
+
+
+@dataclass(frozen=True)
+class Scan:
+    """A query of one table. Each read runs it afresh, and gives every row or raises."""
+
+    table: str
+    request: Message
+    _session: Callable[[], Session] = field(repr=False, compare=False)
+    _exported: list[pa.Field] = field(default_factory=list, repr=False, compare=False)
+
+    @classmethod
+    def of(
+        cls,
+        session: Callable[[], Session],
+        table: str,
+        columns: Sequence[str] | None,
+        where: str | None,
+        limit: int | None,
+        base_only: bool,
+        since: str | None = None,
+        include_replacements: bool = False,
+    ) -> Self:
+        names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
+        if not isinstance(since, str | None):
+            raise TypeError(f"since must be a receipt's position or None, not {type(since).__name__}")
+        request = {"columns": names, "where": where, "limit": limit, "base_only": base_only}
+        if include_replacements:
+            request["include_replacements"] = True
+        return cls(table, request if since is None else request | {"since": since}, session)
+
+    def to_reader(self) -> pa.RecordBatchReader:
+        """Batches as they arrive, in bounded memory."""
+        return read_rows(self._session(), self.table, self.request)
+
+    def to_arrow(self) -> pa.Table:
+        return self.to_reader().read_all()
+
+    def to_pandas(self, **options: Any) -> "pandas.DataFrame":
+        """`options` are those of `pyarrow.Table.to_pandas`. Integers beside nulls stay integers, never floats."""
+        import pandas
+
+        table = self.to_arrow()
+        nullable = {pa.int32(): pandas.Int32Dtype(), pa.int64(): pandas.Int64Dtype()}
+        mapper = options.get("types_mapper") or (lambda _: None)
+        masked = {
+            name: column.to_pandas(types_mapper=nullable.get)
+            for name, column in zip(table.column_names, table.columns, strict=True)
+            if pa.types.is_integer(column.type) and column.null_count and mapper(column.type) is None
+            if "integer_object_nulls" not in options
+        }
+        masked |= {
+            name: pandas.Series(column.to_pylist(), dtype=object)
+            for name, column in zip(table.column_names, table.columns, strict=True)
+            if _has_uuids_in_a_list(column.type) and mapper(column.type) is None
+        }
+        places = {name: table.column_names.index(name) for name in masked}
+        frame = table.drop_columns(list(masked)).to_pandas(**{"integer_object_nulls": True} | options)
+        for name in sorted(masked, key=places.__getitem__):
+            frame.insert(places[name], name, masked[name])
+        return frame
+
+    def to_polars(self) -> "polars.DataFrame":
+        import polars
+
+        frame: polars.DataFrame = to_polars(polars, self.to_arrow())
+        return frame
+
+    def to_duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyRelation":
+        """A relation of this connection, or of DuckDB's default one.
+
+        A receipt's queries fetch only what they read, while the client is open. Other rows are read once, into memory.
+        """
+        if "@" in self.table and self.request["limit"] is None and find_spec("fsspec"):
+            from ._duckdb import relation_of
+
+            return relation_of(self._session(), self.table, self.request, connection)
+        return in_duckdb(self.to_arrow(), connection)
+
+    def count(self) -> int:
+        return count_rows(self._session(), self.table, self.request)
+
+    def __iter__(self) -> Iterator[pa.RecordBatch]:
+        return iter(self.to_reader())
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
+        """DuckDB takes the types from one export and the rows from another, and would misread rows of other types."""
+        reader = self.to_reader()
+        columns = list(reader.schema)
+        if columns[: len(self._exported)] != self._exported:
+            message = f"a column of {self.table} has changed since this scan was last exported: make another"
+            raise TidewaterError(ErrorCode.SCHEMA_CONFLICT, message)
+        self._exported[:] = columns
+        return reader.__arrow_c_stream__(requested_schema)
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """A version of a base table that holds every write acknowledged before its checkpoint began.
+
+    Its methods read exactly that version, with no keys. Any Iceberg reader can open `metadata_location` in the store
+    until `readable_until`, unless it starts with `checkpoint-again://` because files are being rewritten. `snapshot_id`
+    is None for a table without rows. `position` is a short text that never expires: save it, and scan a later receipt
+    `since` it.
+    """
+
+    table: str
+    table_id: str
+    metadata_location: str
+    snapshot_id: int | None
+    readable_until: datetime
+    published: list[int]
+    position: str
+    _session: Callable[[], Session] = field(repr=False, compare=False)
+
+    @classmethod
+    def from_reply(cls, receipt: Message, session: Callable[[], Session]) -> Self:
+        return cls(
+            receipt["table"],
+            receipt["table_id"],
+            receipt["metadata_location"],
+            receipt.get("snapshot_id"),
+            datetime.fromtimestamp(receipt["readable_until_millis"] / 1000, UTC),
+            receipt["published"],
+            receipt["position"],
+            session,
+        )
+
+    @property
+    def pinned_name(self) -> str:
+        """The name under which the Iceberg catalog serves this version."""
+        key = self.metadata_location.rpartition("objects/")[2].removesuffix(".metadata.json")
+        return f"{self.table}@{key.replace('/', '~')}"
+
+    def scan(
+        self,
+        columns: Sequence[str] | None = None,
+        *,
+        where: str | None = None,
+        limit: int | None = None,
+        since: str | None = None,
+        include_replacements: bool = False,
+    ) -> Scan:
+        """This version's rows. With `since`, only those added after an earlier receipt's `position`.
+
+        If a commit has replaced rows since then, reading raises `rows_replaced` unless `include_replacements` is given.
+        """
+        return Scan.of(self._session, self.pinned_name, columns, where, limit, True, since, include_replacements)
+
+    def to_arrow(self) -> pa.Table:
+        return self.scan().to_arrow()
+
+    def to_pandas(self, **options: Any) -> "pandas.DataFrame":
+        return self.scan().to_pandas(**options)
+
+    def to_polars(self) -> "polars.DataFrame":
+        return self.scan().to_polars()
+
+    def to_duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyRelation":
+        return self.scan().to_duckdb(connection)
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
+        return self.scan().__arrow_c_stream__(requested_schema)

@@ -1,0 +1,1 @@
+"""Turns a job's dicts and frames into batches that a node accepts."""

@@ -1,0 +1,1 @@
+"""Stores rows exactly once, through streams and transactions."""
