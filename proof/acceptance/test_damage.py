@@ -29,7 +29,7 @@ def remove(cluster: FrailCluster, key: str) -> None:
 
 def raise_the_version(cluster: FrailCluster, key: str) -> None:
     stored = cluster.on_object("GET", key)
-    cluster.on_object("PUT", key, stored[:3] + b"\x05" + stored[4:])
+    cluster.on_object("PUT", key, stored[:3] + b"\x06" + stored[4:])
 
 
 def write_notes(cluster: FrailCluster) -> str:
@@ -111,7 +111,7 @@ def test_a_python_scan_names_a_file_that_fails_it_midway(frail: FrailCluster) ->
 
 @pytest.mark.parametrize(
     ("damage", "words"),
-    [(flip_a_bit, "fails its checksum"), (remove, "is missing"), (raise_the_version, "format version 5.*upgrade")],
+    [(flip_a_bit, "fails its checksum"), (remove, "is missing"), (raise_the_version, "format version 6.*upgrade")],
 )
 def test_a_log_object(frail: FrailCluster, damage: Damage, words: str) -> None:
     frail.start_nodes(*NEVER_PACK)
@@ -141,7 +141,7 @@ def test_a_cluster_of_a_newer_format(frail: FrailCluster) -> None:
     frail.start_nodes()
     restart_with(frail, raise_the_version, "cluster")
     assert all(node.wait(PATIENCE_S) != 0 for node in frail.nodes)
-    assert "object cluster has format version 5, and this release reads versions 1 to 4: upgrade" in frail.log()
+    assert "object cluster has format version 6, and this release reads versions 1 to 4: upgrade" in frail.log()
 
 
 def test_a_store_that_ignores_put_if_absent(frail: FrailCluster) -> None:

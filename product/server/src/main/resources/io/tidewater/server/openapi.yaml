@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tidewater
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Any node serves every route. docs/http-api.md gives the rules for routing, retries, streams and checkpoints. The
     routes under /iceberg follow the Iceberg REST catalog's own specification.

@@ -9,7 +9,7 @@ public final class Levels {
     public static final int LOWEST = 3;
 
     /** The last level that this release reads and can write. */
-    public static final int NEWEST = 4;
+    public static final int NEWEST = 5;
 
     private Levels() {}
 }

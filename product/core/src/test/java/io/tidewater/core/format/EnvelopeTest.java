@@ -49,7 +49,7 @@ class EnvelopeTest {
     void aNewerFormatIsRefusedWithWhatToDo() {
         byte[] stored = Envelope.TRASH.write(VALUE);
         stored[3] = Levels.NEWEST + 1;
-        assertCorrupt(stored, "has format version 5, and this release reads versions 1 to 4: upgrade");
+        assertCorrupt(stored, "has format version 6, and this release reads versions 1 to 5: upgrade");
     }
 
     @Test

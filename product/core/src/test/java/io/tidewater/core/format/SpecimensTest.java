@@ -13,6 +13,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The frozen bytes that {@link WriteSpecimens} wrote hold the whole format, and every release reads all of them. */
 class SpecimensTest {
+    /** The last level that has specimens. */
+    private static final int FROZEN =
+            Files.exists(WriteSpecimens.folderOf(Levels.NEWEST)) ? Levels.NEWEST : Levels.NEWEST - 1;
+
     static List<StoredKind> kinds() {
         return StoredKind.ALL;
     }
@@ -24,18 +28,29 @@ class SpecimensTest {
                 .containsAll(EnumSet.complementOf(EnumSet.of(Envelope.PACK_BLOCK)));
     }
 
+    /** A level that has no specimens yet may still change, but an addition to a released level would reach its nodes. */
     @ParameterizedTest
     @MethodSource("kinds")
-    void theNewestHasEveryRecordAndField(StoredKind kind) throws IOException {
-        assertThat(treeOf(kind, Files.readAllBytes(WriteSpecimens.fileOf(kind, Levels.NEWEST))))
-                .as("format %d is frozen, so a change needs a new level: see docs/format.md", Levels.NEWEST)
-                .isEqualTo(Cbor.MAPPER.readTree(WriteSpecimens.cborOf(kind)));
+    void whatTheLastFrozenLevelLacksIsMarkedAsNewer(StoredKind kind) throws IOException {
+        assertThat(treeOf(kind, Files.readAllBytes(WriteSpecimens.fileOf(kind, FROZEN))))
+                .as("format %d is frozen, so mark an addition with @Since: see proof/fixtures/README.md", FROZEN)
+                .isEqualTo(Cbor.MAPPER.readTree(WriteSpecimens.cborOf(kind, FROZEN)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("kinds")
+    void everyRecordAndFieldOfTheNewestLevelIsReadAndWrittenAgain(StoredKind kind) throws IOException {
+        byte[] cbor = WriteSpecimens.cborOf(kind, Levels.NEWEST);
+
+        byte[] stored = kind.envelope().write(Cbor.MAPPER.readValue(cbor, kind.type()), Levels.NEWEST);
+
+        assertThat(treeOf(kind, stored)).isEqualTo(Cbor.MAPPER.readTree(cbor));
     }
 
     @ParameterizedTest
     @MethodSource("kinds")
     void eachIsReadAndWrittenAgainWithEveryValue(StoredKind kind) throws IOException {
-        for (int level = Levels.LOWEST; level <= Levels.NEWEST; level++) {
+        for (int level = Levels.LOWEST; level <= FROZEN; level++) {
             byte[] stored = Files.readAllBytes(WriteSpecimens.fileOf(kind, level));
 
             Object read = kind.envelope().read(kind.name(), stored, kind.type());
