@@ -1,0 +1,2 @@
+/** Wording that error messages share. */
+package io.tidewater.api.text;

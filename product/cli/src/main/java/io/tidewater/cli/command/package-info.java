@@ -1,0 +1,2 @@
+/** What all commands share: connection flags, confirmation prompts and exit codes. */
+package io.tidewater.cli.command;

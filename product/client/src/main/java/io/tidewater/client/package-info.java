@@ -1,0 +1,2 @@
+/** The Java client's entry points, one blocking and one asynchronous. */
+package io.tidewater.client;

@@ -1,0 +1,2 @@
+/** The stored objects that describe a backup. */
+package io.tidewater.core.format.backup;

@@ -1,0 +1,2 @@
+/** Reads and writes JSON rows, and infers their column types. */
+package io.tidewater.formats.json;

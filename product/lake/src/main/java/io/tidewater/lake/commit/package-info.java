@@ -1,0 +1,2 @@
+/** Checks a commit against its parent version, and writes the new version's metadata files. */
+package io.tidewater.lake.commit;

@@ -1,0 +1,2 @@
+/** The Parquet reader, which clients and nodes share. */
+package io.tidewater.parquet;

@@ -1,0 +1,2 @@
+/** Serves the web console. */
+package io.tidewater.server.console;

@@ -1,0 +1,2 @@
+/** The node's HTTP server: listening, TLS, routing and streaming responses. */
+package io.tidewater.server.http;

@@ -1,0 +1,2 @@
+/** A node's settings: their names, defaults, parsing and validation. */
+package io.tidewater.server.settings;

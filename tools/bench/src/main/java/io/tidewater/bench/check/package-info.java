@@ -1,0 +1,2 @@
+/** Checks a run's rows and receipts against what its jobs were told. */
+package io.tidewater.bench.check;

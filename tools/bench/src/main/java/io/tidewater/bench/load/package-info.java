@@ -1,0 +1,2 @@
+/** The processes and jobs that put load on the cluster. */
+package io.tidewater.bench.load;

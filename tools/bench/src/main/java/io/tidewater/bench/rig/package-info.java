@@ -1,0 +1,2 @@
+/** The cluster under test: starting it, measuring its processes and injecting faults. */
+package io.tidewater.bench.rig;

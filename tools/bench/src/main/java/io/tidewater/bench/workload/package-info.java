@@ -1,0 +1,2 @@
+/** Parses and validates workload files. */
+package io.tidewater.bench.workload;
