@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
@@ -132,6 +133,15 @@ class NewColumnsTest {
         }
 
         assertThat(found.result().orElseThrow()).hasToString("x timestamptz");
+    }
+
+    @Test
+    void declaredNumbersAreGainedInTheirWidestTypeAtAnyDepth() {
+        var found = new NewColumns(TABLE);
+        found.declare(new Type.Struct(Schema.parse("n int, c struct<b float>, x map<int, list<float>>")
+                .fields()));
+
+        assertThat(found.result().orElseThrow()).hasToString("c struct<b double>, n long, x map<long, list<double>>");
     }
 
     private static String typeOf(Object... values) {

@@ -69,6 +69,19 @@ public final class NewColumns {
         return columns;
     }
 
+    /**
+     * The type with every {@code int} as a {@code long} and every {@code float} as a {@code double}, at any depth. A column that
+     * no person chose gets this type, because its writers may later widen their own, as Avro allows.
+     */
+    public static Type widened(Type type) {
+        if (type.isNested()) {
+            return type.withChildren(type.children().stream()
+                    .map(child -> child.withType(widened(child.type())))
+                    .toList());
+        }
+        return type.equals(Type.INT) ? Type.LONG : type.equals(Type.FLOAT) ? Type.DOUBLE : type;
+    }
+
     /** The new columns, and the nested ones that lead to new fields. Any that no table could have is left out. */
     public Optional<Schema> result() {
         List<Field> columns = Stream.ofNullable(type())
@@ -249,7 +262,7 @@ public final class NewColumns {
     /** Null while nothing here needs a column: a null tells no type, and is lost by having none. */
     private @Nullable Type type() {
         if (seen == null && !values.isEmpty()) {
-            return values.type(top().leastScale);
+            return widened(values.type(top().leastScale));
         }
         if (seen == null) {
             return blank == null ? null : Objects.requireNonNullElse(blank.type(), Type.STRING);
