@@ -27,16 +27,6 @@ public interface Scheduler extends Executor {
         void cancel();
     }
 
-    /** How long it is until wall time is next a multiple of the period, as it then is on every machine whose clock is right. */
-    default long nanosToBeat(Duration period) {
-        return nanosToBeat(period, wallMillis());
-    }
-
-    static long nanosToBeat(Duration period, long wallMillis) {
-        long nanos = period.toNanos();
-        return nanos == 0 ? 0 : nanos - Math.floorMod(wallMillis * 1_000_000, nanos);
-    }
-
     /** Completes on this scheduler after the delay. */
     default CompletableFuture<Void> sleep(Duration delay) {
         CompletableFuture<Void> done = Futures.pending();

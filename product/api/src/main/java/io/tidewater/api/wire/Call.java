@@ -258,12 +258,9 @@ public sealed interface Call<R extends Reply> {
             implements ToTablet<Reply.Done> {}
 
     /**
-     * Appends one atomic batch, which may be empty to move only the cursor. Appends to a stream that share a request
-     * are logged in order.
+     * Appends one atomic batch of rows. The fields are named for a stream's batch, and {@link #kind} reads them for what they mean in
+     * this call. Appends to a stream that share a request are logged in order.
      *
-     * @param sequence rises with each batch under one token, so that a late repeat of an empty batch cannot move the
-     *     cursor back
-     * @param cursor saved with the batch; when absent the saved cursor stays
      * @param purpose absent for a stream's batch
      */
     @JsonTypeName("append")
@@ -281,20 +278,10 @@ public sealed interface Call<R extends Reply> {
             byte[] rows,
             @Nullable Purpose purpose)
             implements ToTablet<Reply.Appended> {
-        /** A transaction's rows and a post's travel as appends, so that they are admitted and checked like any others. */
+        /** Says on the wire which {@link AppendKind} this is. */
         public enum Purpose {
-            /** All of a commit. {@code stream} is the transaction's name, and {@code sequence} the commit's number. */
             COMMIT,
-            /**
-             * One batch of a staged part. {@code stream} is the part's id, and {@code sequence} counts its batches from 0.
-             * {@code token} is that of the only holder who may commit it, or 0 if any may.
-             */
             PART,
-            /**
-             * A batch of no stream, which is stored once under the key in {@code cursor}, at that key's tablet. Without a key, any
-             * tablet knows it by {@code stream} and {@code sequence}, for a few minutes. Only a repeat may be in an earlier schema.
-             * {@code offset} is when its first copy was sent, in milliseconds, or 0 if that is not known.
-             */
             POST;
 
             @JsonValue
@@ -317,6 +304,86 @@ public sealed interface Call<R extends Reply> {
                 RowFormat format,
                 byte[] rows) {
             this(table, tableId, tablet, stream, token, offset, sequence, schemaId, cursor, format, rows, null);
+        }
+
+        public static Append of(
+                TableName table,
+                String tableId,
+                int tablet,
+                AppendKind kind,
+                int schemaId,
+                RowFormat format,
+                byte[] rows) {
+            if (kind instanceof AppendKind.Commit commit) {
+                return new Append(
+                        table,
+                        tableId,
+                        tablet,
+                        commit.transaction(),
+                        commit.token(),
+                        0,
+                        commit.number(),
+                        schemaId,
+                        commit.cursor(),
+                        format,
+                        rows,
+                        Purpose.COMMIT);
+            }
+            if (kind instanceof AppendKind.PartBatch part) {
+                return new Append(
+                        table,
+                        tableId,
+                        tablet,
+                        part.partId(),
+                        part.holder(),
+                        0,
+                        part.index(),
+                        schemaId,
+                        null,
+                        format,
+                        rows,
+                        Purpose.PART);
+            }
+            if (kind instanceof AppendKind.Post post) {
+                return new Append(
+                        table,
+                        tableId,
+                        tablet,
+                        post.sender(),
+                        0,
+                        post.sentAtMillis(),
+                        post.number(),
+                        schemaId,
+                        post.key(),
+                        format,
+                        rows,
+                        Purpose.POST);
+            }
+            var batch = (AppendKind.Batch) kind;
+            return new Append(
+                    table,
+                    tableId,
+                    tablet,
+                    batch.stream(),
+                    batch.token(),
+                    batch.offset(),
+                    batch.sequence(),
+                    schemaId,
+                    batch.cursor(),
+                    format,
+                    rows);
+        }
+
+        /** Which request this is. The inverse of {@link #of}. */
+        public AppendKind kind() {
+            if (purpose == null) {
+                return new AppendKind.Batch(stream, token, offset, sequence, cursor);
+            }
+            return switch (purpose) {
+                case COMMIT -> new AppendKind.Commit(stream, token, sequence, cursor);
+                case PART -> new AppendKind.PartBatch(stream, token, sequence);
+                case POST -> new AppendKind.Post(stream, sequence, offset, cursor);
+            };
         }
 
         /** The same text or Arrow rows, to be read by another schema's names. */

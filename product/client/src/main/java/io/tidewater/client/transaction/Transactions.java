@@ -9,6 +9,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.transaction.CommitHandle;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
@@ -155,36 +156,14 @@ public final class Transactions {
             int schemaId,
             RowFormat format,
             byte[] rows) {
-        return new Call.Append(
-                table,
-                handle.tableId(),
-                0,
-                name,
-                handle.token(),
-                0,
-                handle.number(),
-                schemaId,
-                cursor,
-                format,
-                rows,
-                Call.Append.Purpose.COMMIT);
+        var commit = new AppendKind.Commit(name, handle.token(), handle.number(), cursor);
+        return Call.Append.of(table, handle.tableId(), 0, commit, schemaId, format, rows);
     }
 
     static Call.Append batchOfPart(
             TableDefinition table, String id, long token, int index, int schemaId, RowFormat format, byte[] rows) {
-        return new Call.Append(
-                table.name(),
-                table.id(),
-                0,
-                id,
-                token,
-                0,
-                index,
-                schemaId,
-                null,
-                format,
-                rows,
-                Call.Append.Purpose.PART);
+        return Call.Append.of(
+                table.name(), table.id(), 0, new AppendKind.PartBatch(id, token, index), schemaId, format, rows);
     }
 
     /** {@code table} is later than {@code opening} if the writer has brought columns. */

@@ -4,23 +4,19 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.KnownTablet;
 import io.tidewater.core.runtime.Sender;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An append on its way to a shard.
  *
  * @param tablet present if the node served it when the append came
- * @param checked its record, if its rows have been checked already
+ * @param checked ends, on any thread, with the append's record, or with nothing if only the tablet's owner can check its rows
  */
 public record Delivery(
         Call.Append call,
         long position,
         @Nullable KnownTablet tablet,
-        LogRecord.@Nullable Append checked,
+        CompletableFuture<LogRecord.@Nullable Append> checked,
         Sender sender)
-        implements Arrival {
-    /** What its rows take in memory, as far as that is known. */
-    public int bytes() {
-        return checked == null ? call.rows().length : checked.batch().length;
-    }
-}
+        implements Arrival {}

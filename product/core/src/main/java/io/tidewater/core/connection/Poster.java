@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
@@ -186,18 +187,8 @@ public final class Poster {
     }
 
     private Call.Append callFor(Post post, TableDefinition table, byte[] rows) {
-        return new Call.Append(
-                table.name(),
-                table.id(),
-                tabletOf(post, table),
-                id,
-                0,
-                post.receivedMillis,
-                post.number,
-                table.schemaId(),
-                post.key,
-                RowFormat.NATIVE,
-                rows,
-                Call.Append.Purpose.POST);
+        var kind = new AppendKind.Post(id, post.number, post.receivedMillis, post.key);
+        return Call.Append.of(
+                table.name(), table.id(), tabletOf(post, table), kind, table.schemaId(), RowFormat.NATIVE, rows);
     }
 }

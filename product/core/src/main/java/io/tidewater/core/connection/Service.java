@@ -7,6 +7,7 @@ import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Frame;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** What answers one connection's calls, with its sender's rights. Thread-safe. */
 public interface Service {
@@ -22,17 +23,19 @@ public interface Service {
     CompletableFuture<? extends Reply> answer(Call<?> call);
 
     /**
-     * Checks an append's batch, which needs no order, and gives what starts the append. Either may throw. Its stream has
-     * passed {@link #check}. Unless overridden, the append is answered like any other call.
+     * Starts an append, behind its stream's earlier ones. May throw. Its stream has passed {@link #check}. Unless overridden, the append is
+     * answered like any other call.
+     *
+     * @param bulk checks the rows if they are too many for the calling thread
      */
-    default Runnable prepare(Binding binding, Call.Append append, Sender sender) {
-        return () -> answer(append)
+    default void append(Binding binding, Call.Append append, Sender sender, Executor bulk) {
+        answer(append)
                 .whenComplete((reply, thrown) -> sender.answer(thrown == null ? reply : Reply.Failure.of(thrown)));
     }
 
     /**
      * Asks a stream's owner to set memory aside for an append of this many bytes. The stream has passed {@link #check},
-     * and the same {@code sender} later comes to {@link #prepare}. The result completes when the append may be sent, or
+     * and the same {@code sender} later comes to {@link #append}. The result completes when the append may be sent, or
      * with a {@link Reply.Failure} or an exception that refuses it. Unless overridden, there is always room.
      *
      * @param over completes once the append has been started, or never will be

@@ -28,9 +28,6 @@ public final class Sessions {
 
     private static final Duration TICK = Duration.ofMillis(50);
 
-    /** With this many connections waiting, writing to sockets is the largest part of the thread's work. */
-    private static final int CROWD = 32;
-
     /** Up to this size so few shards change hands that every node can tell all its clients of each at once. */
     private static final int FEW_NODES = 6;
 
@@ -71,7 +68,7 @@ public final class Sessions {
     final Scheduler loop;
     private final Set<Session> open = new LinkedHashSet<>();
     private final List<Session> watched = new ArrayList<>();
-    private final List<Session> written = new ArrayList<>();
+    private final List<SessionOutput> written = new ArrayList<>();
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainDue = new AtomicBoolean();
     private final IdentityHashMap<Reply.Routes, List<Route>> changesSince = new IdentityHashMap<>();
@@ -93,9 +90,9 @@ public final class Sessions {
         var session = new Session(this, pipe, service, port.allowanceBytes() * (listens ? 1 : ALLOWANCES_OF_A_NODE));
         if (listens) {
             open.add(session);
-            session.told = routes;
+            session.output.told = routes;
         }
-        session.send(new Frame.Hello(port.address(), session.allowanceBytes(), routes));
+        session.output.send(new Frame.Hello(port.address(), session.allowanceBytes(), routes));
         flush();
         return session;
     }
@@ -113,13 +110,13 @@ public final class Sessions {
         }
     }
 
-    /** Whether saving a write is worth keeping an acknowledgement for longer. */
-    boolean isCrowded() {
-        return watched.size() >= CROWD;
+    /** How many connections wait for replies. */
+    int busyConnections() {
+        return watched.size();
     }
 
-    void flushSoon(Session session) {
-        written.add(session);
+    void flushSoon(SessionOutput output) {
+        written.add(output);
     }
 
     void flush() {
@@ -183,17 +180,17 @@ public final class Sessions {
         long now = loop.nanoTime();
         for (Session session : open) {
             if (toAll || session.mayAwaitRoutes(now)) {
-                session.flushSoon();
+                session.output.flushSoon();
             }
         }
     }
 
     /** Adds to a write the routes that its client has not been told. */
     @SuppressWarnings("ReferenceEquality")
-    void addNews(Session session, Pipe pipe) {
-        Reply.Routes told = session.told;
+    void addNews(SessionOutput output, Pipe pipe) {
+        Reply.Routes told = output.told;
         if (told != null && told != routes) {
-            session.told = routes;
+            output.told = routes;
             List<Route> changed = changesSince(told);
             if (!changed.isEmpty()) {
                 pipe.write(new Frame.News(new Reply.Routes(changed, routes.nodes(), routes.runs(), routes.cluster())));

@@ -5,8 +5,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Turns at decoding the batches that take much time or memory. */
 public interface DecodeTurns {
-    /** Whether an earlier batch of the same stream has a turn, or waits for one. */
-    boolean holdsStreamOf(Call.Append call);
 
     boolean hasRoomFor(Call.Append call);
 

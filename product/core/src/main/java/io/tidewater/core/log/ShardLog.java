@@ -10,6 +10,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.runtime.AppendPacer;
 import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
@@ -436,7 +437,8 @@ public final class ShardLog {
 
     private void send(Batch batch) {
         sentNanos = env.loop().nanoTime();
-        nextSendNanos = sentNanos + env.loop().nanosToBeat(gather.get());
+        nextSendNanos =
+                sentNanos + AppendPacer.nanosToWrite(gather.get(), env.loop().wallMillis());
         List<LogRecord> records = batch.entries().stream()
                 .map(Entry::record)
                 .filter(Objects::nonNull)

@@ -1,23 +1,16 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.time.Scheduler;
-import java.time.Duration;
+import io.tidewater.core.runtime.AppendPacer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Hands calls to the loop in the order of their arrival. Waking a thread costs more than serving an append, which will
- * wait for its log object anyway. So appends linger, and a log fetches them just before it writes
- * (journal/decisions/speed/porting-the-append-path.md). Thread-safe.
+ * Hands calls to the loop in the order of their arrival. Appends linger here, as long as {@link AppendPacer} says, and a log
+ * fetches them just before it writes. Other calls wake the loop at once. Thread-safe.
  */
 final class Inbox {
-    private static final Duration LINGER = Duration.ofMillis(3);
-
-    /** While {@link #CROWD} calls come in this time, the loop looks only this often, and nobody has to wake it. */
-    private static final Duration CROWDED_LINGER = Duration.ofMillis(20);
-
-    private static final int CROWD = 32;
 
     /** Timers and stored log objects get their turn between the parts of a flood. */
     private static final int MOST_IN_A_TURN = 256;
@@ -46,13 +39,8 @@ final class Inbox {
     void runSoon(Runnable task) {
         tasks.add(task);
         if (!dueSoon.get() && dueSoon.compareAndSet(false, true)) {
-            loop.schedule(LINGER, this::look);
+            loop.schedule(AppendPacer.FIRST_LOOK, this::look);
         }
-    }
-
-    /** What calls {@link #runSoon} later. */
-    Runnable sendingSoon(Runnable task) {
-        return () -> runSoon(task);
     }
 
     /** Runs what is waiting, for a log that is about to write. What it left would miss that write. On the loop. */
@@ -79,7 +67,7 @@ final class Inbox {
     private void look() {
         drain();
         if (isCrowded()) {
-            loop.schedule(CROWDED_LINGER, this::look);
+            loop.schedule(AppendPacer.BETWEEN_LOOKS, this::look);
         } else {
             dueSoon.set(false);
             // A task that came since the last drain has counted on this look.
@@ -90,11 +78,11 @@ final class Inbox {
     /** Judges by a whole period, so that a few calls which come together are no crowd. */
     private boolean isCrowded() {
         long now = loop.nanoTime();
-        long periods = (now - countedFromNanos) / CROWDED_LINGER.toNanos();
+        long periods = (now - countedFromNanos) / AppendPacer.BETWEEN_LOOKS.toNanos();
         if (periods == 0) {
             return false;
         }
-        boolean crowded = counted / periods >= CROWD;
+        boolean crowded = AppendPacer.pacesLooks(counted / periods);
         countedFromNanos = now;
         counted = 0;
         return crowded;

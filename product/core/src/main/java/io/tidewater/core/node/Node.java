@@ -5,6 +5,7 @@ import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.arrival.Ask;
@@ -35,6 +36,7 @@ import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.NodeServices;
+import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.protocol.routing.RouterOptions;
@@ -174,7 +176,7 @@ public final class Node {
         CompletableFuture<Reply> reply = Futures.pending();
         Sender sender = Sender.of(reply);
         if (call instanceof Call.Append append) {
-            prepare(new Binding(append), append, sender).run();
+            append(new Binding(append), append, sender, Runnable::run);
         } else {
             inbox.runNow(taskFor(call, sender, () -> dispatch(call, reply)));
         }
@@ -184,36 +186,42 @@ public final class Node {
     /** A node's own calls come on the loop, which checking a large post would hold up. Unlike a stream's batch, it has no order to keep. */
     private CompletableFuture<Reply> handleOwn(Call<?> call) {
         if (!(call instanceof Call.Append post)
-                || post.purpose() != Call.Append.Purpose.POST
+                || !(post.kind() instanceof AppendKind.Post)
                 || post.rows().length <= MOST_POSTED_BYTES_ON_LOOP) {
             return handle(call);
         }
         CompletableFuture<Reply> reply = Futures.pending();
-        env.background()
-                .execute(
-                        () -> prepare(new Binding(post), post, Sender.of(reply)).run());
+        env.background().execute(() -> append(new Binding(post), post, Sender.of(reply), Runnable::run));
         return reply;
     }
 
     /**
-     * Like {@link #handle} for an append, in two steps. This one checks its rows, and may run beside that of the batch before. It
-     * gives what starts the append.
+     * Like {@link #handle} for an append. Appends join their streams' queues in the order of these calls. A small one's rows are checked on the
+     * calling thread first, and a large one's on {@code bulk} while it is in its queue.
      */
-    public Runnable prepare(Binding binding, Call.Append call, Sender sender) {
+    public void append(Binding binding, Call.Append call, Sender sender, Executor bulk) {
         try {
             KnownTablet tablet = binding.tablet(knownTablets);
-            LogRecord.Append checked = tablet == null ? null : checker.checkIfKnown(call, tablet);
-            return inbox.sendingSoon(new CallTask(call, sender) {
-                private final Delivery delivery = new Delivery(call, binding.position(), tablet, checked, sender);
-
+            var delivery = new Delivery(call, binding.position(), tablet, check(call, tablet, bulk), sender);
+            inbox.runSoon(new CallTask(call, sender) {
                 @Override
                 void step() {
                     controller().shardRouter().accept(delivery);
                 }
             });
         } catch (RuntimeException e) {
-            return () -> refuse(sender, e);
+            refuse(sender, e);
         }
+    }
+
+    private CompletableFuture<LogRecord.@Nullable Append> check(
+            Call.Append call, @Nullable KnownTablet tablet, Executor bulk) {
+        if (tablet == null) {
+            return Futures.completed(null);
+        }
+        return call.rows().length <= FrameReader.SMALL_BYTES
+                ? Futures.completed(checker.checkIfKnown(call, tablet))
+                : Futures.supplyAsync(() -> checker.checkIfKnown(call, tablet), bulk);
     }
 
     /** Throws unless the call may be taken from a connection that another node has opened, from that address. */

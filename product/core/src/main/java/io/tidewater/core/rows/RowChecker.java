@@ -8,6 +8,7 @@ import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
@@ -188,7 +189,10 @@ public final class RowChecker {
 
     /** A post needs the newest schema, and a part's rows are not logged. */
     public static boolean isJudgedByItsSchema(Call.Append call) {
-        return call.purpose() == null || call.purpose() == Call.Append.Purpose.COMMIT;
+        return switch (call.kind()) {
+            case AppendKind.Batch _, AppendKind.Commit _ -> true;
+            case AppendKind.PartBatch _, AppendKind.Post _ -> false;
+        };
     }
 
     private LogRecord.Append check(Call.Append call, TabletRef ref, List<Schema> tableSchemas, int limitBytes) {
@@ -228,7 +232,7 @@ public final class RowChecker {
                 rows,
                 batch,
                 rows == 0 ? null : digestOf(schema, batch, level.getAsInt()),
-                call.purpose() == Call.Append.Purpose.COMMIT,
+                call.kind() instanceof AppendKind.Commit,
                 null);
     }
 }

@@ -21,18 +21,22 @@ import io.tidewater.core.log.Takeover;
 import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.calls.AppendCalls;
+import io.tidewater.core.shard.calls.AppendStore;
 import io.tidewater.core.shard.calls.CheckpointCalls;
 import io.tidewater.core.shard.calls.CheckpointWaits;
 import io.tidewater.core.shard.calls.ColumnGainer;
 import io.tidewater.core.shard.calls.DeleteCalls;
 import io.tidewater.core.shard.calls.Lookup;
 import io.tidewater.core.shard.calls.NamespaceCalls;
+import io.tidewater.core.shard.calls.Posts;
 import io.tidewater.core.shard.calls.Replacer;
 import io.tidewater.core.shard.calls.StatsCalls;
 import io.tidewater.core.shard.calls.StreamCalls;
 import io.tidewater.core.shard.calls.TableCalls;
 import io.tidewater.core.shard.calls.TransactionCalls;
 import io.tidewater.core.shard.calls.WholeSeals;
+import io.tidewater.core.shard.calls.WriterAdoption;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.definition.DefinitionPropagator;
 import io.tidewater.core.shard.definition.Reinstaller;
@@ -44,6 +48,7 @@ import io.tidewater.core.shard.deletion.TrashCollector;
 import io.tidewater.core.shard.ingest.Admission;
 import io.tidewater.core.shard.ingest.Backpressure;
 import io.tidewater.core.shard.ingest.OfferedLoad;
+import io.tidewater.core.shard.ingest.SchemaFeed;
 import io.tidewater.core.shard.ingest.Throttles;
 import io.tidewater.core.shard.maintenance.Expirer;
 import io.tidewater.core.shard.maintenance.Maintainer;
@@ -91,6 +96,9 @@ public final class Shard {
     private final TableCalls tables;
     private final ColumnGainer gainer;
     private final StreamCalls streams;
+    private final AppendCalls appends;
+    private final Posts posts;
+    private final WriterAdoption adoption;
     private final CheckpointCalls checkpoints;
     private final StatsCalls stats;
     private final NamespaceCalls namespaces;
@@ -159,8 +167,13 @@ public final class Shard {
                 waiters,
                 new Replacer(context, publisher, ownCheckpoints, maintainer));
         deletes = new DeleteCalls(context, lookup, merger, publisher, waiters, maintainer);
-        streams = new StreamCalls(
-                context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load, admission);
+        var schemas = new SchemaFeed(context.state(), leases.schemas());
+        context.log().onApplied(schemas::forgetDropped);
+        streams = new StreamCalls(context, lookup, schemas);
+        posts = new Posts(context, lookup);
+        adoption = new WriterAdoption(context, posts);
+        var store = new AppendStore(context, leases, posts, new Stager(context, leases, parts::watch), mergeTrigger);
+        appends = new AppendCalls(context, lookup, leases, schemas, admission, store, load);
         var waits = new CheckpointWaits(node.env().loop());
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, scrubber, waits);
         stats = new StatsCalls(context, lookup, waits);
@@ -222,12 +235,12 @@ public final class Shard {
 
     /** The same for an append. A tablet that is here and has the append's schema cannot be behind its home. */
     public void append(Delivery append, Completion<Reply> reply) {
-        Tablet atHand = streams.tabletAtHand(append);
+        Tablet atHand = appends.tabletAtHand(append);
         if (atHand != null) {
-            streams.append(append, atHand, reply);
+            appends.append(append, atHand, reply);
         } else {
             reply.follow(
-                    reinstaller.before(append.call(), () -> Completion.of(rest -> streams.append(append, null, rest))));
+                    reinstaller.before(append.call(), () -> Completion.of(rest -> appends.append(append, null, rest))));
         }
     }
 
@@ -250,10 +263,10 @@ public final class Shard {
             case Call.Append _ -> throw new IllegalArgumentException("an append comes as a delivery");
             case Call.ScanTable _ -> throw new IllegalArgumentException("a scan is run by the node that receives it");
             case Call.OpenStream call -> streams.open(call, request.reply());
-            case Call.FindKey call -> streams.findKey(call);
+            case Call.FindKey call -> posts.findKey(call);
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
-            case Call.AdoptWriters call -> streams.adopt(call);
+            case Call.AdoptWriters call -> adoption.adopt(call);
             case Call.OpenTransaction call -> transactions.open(call);
             case Call.CommitParts call -> transactions.commit(call);
             case Call.ListTransactions call -> transactions.list(call);

@@ -36,13 +36,6 @@ public final class DecodeQueue implements DecodeTurns {
     }
 
     @Override
-    public boolean holdsStreamOf(Call.Append call) {
-        Deque<Place> queue = queues.isEmpty() ? null : queues.get(RowChecker.refOf(call));
-        return queue != null
-                && queue.stream().anyMatch(place -> place.call().stream().equals(call.stream()));
-    }
-
-    @Override
     public boolean hasRoomFor(Call.Append call) {
         Deque<Place> queue = queues.get(RowChecker.refOf(call));
         return bytes <= mostBytes && (queue == null || queue.size() < MOST_FOR_A_TABLET);

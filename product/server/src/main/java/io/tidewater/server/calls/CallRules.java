@@ -11,6 +11,7 @@ import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import java.util.HashSet;
 import java.util.List;
@@ -161,18 +162,24 @@ public final class CallRules {
         within("offset", append.offset(), 0, MAX_COUNTER);
         within("sequence", append.sequence(), 0, Long.MAX_VALUE);
         cursor(append.cursor());
-        if (append.purpose() == Call.Append.Purpose.POST) {
-            key(append.cursor());
-        } else if (append.purpose() != null) {
-            require(append.tablet() == 0 && append.offset() == 0, "a transaction's rows have tablet 0 and offset 0");
+        switch (append.kind()) {
+            case AppendKind.Batch _ -> {}
+            case AppendKind.Post post -> key(post.key());
+            case AppendKind.Commit commit -> {
+                boundForHome(append);
+                within("token", commit.token(), 1, Long.MAX_VALUE);
+            }
+            case AppendKind.PartBatch part -> {
+                boundForHome(append);
+                require(UUID.matcher(part.partId()).matches(), "a part's id must be a UUID in lower case");
+                require(append.cursor() == null, "a part has no cursor: give it to the commit");
+                within("sequence", part.index(), 0, Integer.MAX_VALUE - 1);
+            }
         }
-        if (append.purpose() == Call.Append.Purpose.COMMIT) {
-            within("token", append.token(), 1, Long.MAX_VALUE);
-        } else if (append.purpose() == Call.Append.Purpose.PART) {
-            require(UUID.matcher(append.stream()).matches(), "a part's id must be a UUID in lower case");
-            require(append.cursor() == null, "a part has no cursor: give it to the commit");
-            within("sequence", append.sequence(), 0, Integer.MAX_VALUE - 1);
-        }
+    }
+
+    private static void boundForHome(Call.Append append) {
+        require(append.tablet() == 0 && append.offset() == 0, "a transaction's rows have tablet 0 and offset 0");
     }
 
     private static void key(@Nullable String key) {

@@ -2,6 +2,7 @@ package io.tidewater.server.calls;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
@@ -82,7 +83,7 @@ final class Forwarding {
         var refusal = TidewaterException.from(thrown);
         return retried
                         && call instanceof Call.Append append
-                        && append.purpose() != Call.Append.Purpose.POST
+                        && !(append.kind() instanceof AppendKind.Post)
                         && ABOUT_ONE_COPY.contains(refusal.code())
                 ? new TidewaterException(
                         ErrorCode.UNAVAILABLE,

@@ -93,15 +93,16 @@ public final class Gateway {
             }
 
             @Override
-            public Runnable prepare(Binding binding, Call.Append append, Sender sender) {
+            public void append(Binding binding, Call.Append append, Sender sender, Executor bulk) {
                 checkPeer(append);
                 CallRules.checkBatch(append);
                 Route route = relay == null ? null : relay.routeOf(binding.position());
                 if (relay != null && route != null) {
-                    return () -> relay.pass(route, binding.position(), append, sender);
+                    relay.pass(route, binding.position(), append, sender);
+                } else {
+                    sender.timeWith(appendWaits);
+                    node.append(binding, append, sender, bulk);
                 }
-                sender.timeWith(appendWaits);
-                return node.prepare(binding, append, sender);
             }
 
             @Override

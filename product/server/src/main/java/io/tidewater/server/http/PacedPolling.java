@@ -4,7 +4,7 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.runtime.AppendPacer;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -13,21 +13,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has an event loop of a crowded node look at its sockets at intervals, and not be woken for each message. A poll with cold
- * caches costs as much as several appends, which then wait for their logs' next write anyway. So polls are close together only
- * just before that. A task, such as a reply to send, runs at once. See journal/decisions/speed/one-beat.md.
+ * Has an event loop of a crowded node look at its sockets at intervals, and not be woken for each message. {@link AppendPacer} chooses
+ * the intervals. A task, such as a reply to send, runs at once.
  */
 final class PacedPolling implements IoHandler {
-    private static final long STEP_NANOS = 8_000_000;
-
-    /** A relay also hears of acknowledgements only by polling, and a node of pings. */
-    private static final int MOST_STEPS = 2;
-
-    /** The last poll before a write leaves this long for checking rows. */
-    private static final long LEAD_MILLIS = 5;
-
-    /** About 1,500 appends a second. A few clients that make one call after another are never held up. */
-    private static final int CROWD = 200;
+    private static final long STEP_NANOS = AppendPacer.POLL_STEP_NANOS;
 
     /** A poll reads only so much of each socket, so rare ones would throttle a crowd that comes through a few. */
     private static final double MANY_SOCKETS = 3;
@@ -69,7 +59,7 @@ final class PacedPolling implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        if (load.get().callsUnderWay().getAsLong() >= CROWD) {
+        if (AppendPacer.pacesPolls(load.get().callsUnderWay().getAsLong())) {
             if (context.canBlock()) {
                 parkNanos.accept(dueNanos - nanoTime.getAsLong());
             }
@@ -80,18 +70,11 @@ final class PacedPolling implements IoHandler {
         long now = nanoTime.getAsLong();
         dueNanos = now
                 + (socketsAPoll >= MANY_SOCKETS && now - hasteEndsNanos >= 0
-                        ? pauseByTheBeat()
+                        ? AppendPacer.nanosToPoll(load.get().beat(), wallMillis.getAsLong())
                         : STEP_NANOS - Math.floorMod(now - dueNanos, STEP_NANOS));
         int served = sockets.run(context);
         socketsAPoll += (served - socketsAPoll) / 16;
         return served;
-    }
-
-    /** About a quarter of the time to the last poll before the next write, counted back from there in whole steps. */
-    private long pauseByTheBeat() {
-        long left = Scheduler.nanosToBeat(load.get().beat(), wallMillis.getAsLong() + LEAD_MILLIS);
-        long steps = (left + STEP_NANOS / 2) / STEP_NANOS;
-        return left - (steps - Math.clamp(Math.ceilDiv(steps, 4), 1, MOST_STEPS)) * STEP_NANOS;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.core.memory.MemoryPool;
@@ -100,7 +101,8 @@ public final class Machine {
     /** Whether the node keeps a copy of the schemas of this append's tablet. The append is not made. */
     public boolean knowsSchemasOf(Call.Append append) {
         var binding = new Binding(append);
-        node.prepare(binding, append, Sender.of(Futures.pending()));
+        // A shard passes over the call of a sender who has left.
+        node.append(binding, append, Sender.of(Futures.completed(new Reply.Done())), Runnable::run);
         return binding.tablet(_ -> null) != null;
     }
 

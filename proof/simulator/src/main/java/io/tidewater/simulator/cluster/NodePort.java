@@ -80,16 +80,17 @@ final class NodePort implements Network.Port {
             }
 
             @Override
-            public Runnable prepare(Binding binding, Call.Append append, Sender waiting) {
+            public void append(Binding binding, Call.Append append, Sender waiting, Executor bulk) {
                 Route route = direct ? null : relay.routeOf(binding.position());
                 if (route != null) {
-                    return () -> {
-                        network.passedOn(sender, host, append);
-                        relay.pass(route, binding.position(), append, waiting);
-                    };
+                    network.passedOn(sender, host, append);
+                    relay.pass(route, binding.position(), append, waiting);
+                    return;
                 }
                 CompletableFuture<Reply> observed = Futures.pending();
-                Runnable start = node.prepare(binding, append, new Sender() {
+                network.arrived(sender, host, append);
+                network.answer(host, append, _ -> observed);
+                var observer = new Sender() {
                     @Override
                     public void answer(Reply reply) {
                         observed.complete(reply);
@@ -100,12 +101,8 @@ final class NodePort implements Network.Port {
                     public boolean hasLeft() {
                         return waiting.hasLeft();
                     }
-                });
-                return () -> {
-                    network.arrived(sender, host, append);
-                    network.answer(host, append, _ -> observed);
-                    start.run();
                 };
+                node.append(binding, append, observer, bulk);
             }
         };
         return sessions == null ? null : sessions.open(pipe, service, !direct);

@@ -1,6 +1,7 @@
 package io.tidewater.core.shard.calls;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
@@ -55,15 +56,15 @@ final class KeyExpirer {
     }
 
     /** The record of a post. Its name is what makes two posts the same, and no key can spell that of a post without one. */
-    LogRecord.Append recordOf(LogRecord.Append sent) {
-        String key = sent.cursor();
-        long keptMillis = keptMillis(sent);
+    LogRecord.Append recordOf(AppendKind.Post post, LogRecord.Append rows) {
+        String key = post.key();
+        long keptMillis = keptMillis(post);
         // Its copies are judged by the sender's date, which may be ahead.
         long now = clock.now().latestMillis();
-        long from = Math.clamp(sent.offset(), now, now + FURTHEST_AHEAD.toMillis());
+        long from = Math.clamp(post.sentAtMillis(), now, now + FURTHEST_AHEAD.toMillis());
         long step = Math.ceilDiv(keptMillis, STEPS);
-        return sent.asPost(
-                key == null ? "#" + sent.sequence() + " " + sent.stream() : nameOf(key),
+        return rows.asPost(
+                key == null ? "#" + post.number() + " " + post.sender() : nameOf(key),
                 Math.ceilDiv(from + keptMillis + (key == null ? 0 : graceMillis()), step) * step);
     }
 
@@ -71,17 +72,17 @@ final class KeyExpirer {
      * Tells, from now on, whether an earlier copy of this post may have been forgotten. A node that freezes sends its copy on
      * waking. An answer holds only for a record that is logged at once.
      */
-    BooleanSupplier latenessOf(LogRecord.Append sent) {
-        long kept = keptMillis(sent);
+    BooleanSupplier latenessOf(AppendKind.Post post) {
+        long kept = keptMillis(post);
         long oldest = kept - Math.min(MARGIN.toMillis(), kept / MARGIN_DIVISOR);
         long arrived = clock.now().latestMillis();
-        long dated = sent.offset() == 0 ? arrived : sent.offset();
+        long dated = post.sentAtMillis() == 0 ? arrived : post.sentAtMillis();
         // Without the store's time, the sender's date may be far from this node's.
         long received = storeTime().isPresent() ? Math.min(dated, arrived) : arrived;
         return () -> {
             long now = clock.now().earliestMillis();
             return now - dated > oldest
-                    || (sent.cursor() != null && received + graceMillis() <= Math.min(now, forgottenThroughMillis));
+                    || (post.key() != null && received + graceMillis() <= Math.min(now, forgottenThroughMillis));
         };
     }
 
@@ -89,8 +90,8 @@ final class KeyExpirer {
         return context.settings().keyRetention().toMillis() / GRACE_DIVISOR;
     }
 
-    private long keptMillis(LogRecord.Append sent) {
-        return (sent.cursor() == null ? WITHOUT_A_KEY : context.settings().keyRetention()).toMillis();
+    private long keptMillis(AppendKind.Post post) {
+        return (post.key() == null ? WITHOUT_A_KEY : context.settings().keyRetention()).toMillis();
     }
 
     static String nameOf(String key) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a shard's appends into the node's memory. One that finds no room waits in its tablet's line, and so does an ask
- * for credit, whose rows stay with the client. A line's streams take turns, and each keeps its order. Runs on the loop.
+ * for credit, whose rows stay with the client. A line's streams take turns. Runs on the loop.
  */
 public final class Admission {
     /** A backfill waits all the time, briefly, and that is no problem. */
@@ -56,7 +56,7 @@ public final class Admission {
     private final Backpressure backpressure;
     private final OfferedLoad load;
     private final Throttles throttles;
-    private final Map<TabletRef, AppendQueue> lines = new LinkedHashMap<>();
+    private final Map<TabletRef, TabletLine> lines = new LinkedHashMap<>();
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
@@ -69,25 +69,58 @@ public final class Admission {
         this.backpressure = backpressure;
         this.load = load;
         this.throttles = throttles;
-        context.log().onClose(() -> List.copyOf(lines.values()).forEach(AppendQueue::sendOn));
+        context.log().onClose(() -> List.copyOf(lines.values()).forEach(TabletLine::sendOn));
     }
 
-    /** Counts an append that has come, and says whether it has credit, with which it goes on at once. */
-    public boolean arrived(Call.Append call, long position, int bytes) {
-        AppendQueue line = lines.isEmpty() ? null : lines.get(RowChecker.refOf(call));
-        boolean credited = line != null && line.redeem(call, bytes);
+    /** Memory that was set aside for an append which has now come. It is either used by {@link #enter}, or given back. */
+    public final class Credit {
+        private final TabletLine line;
+        private final int bytes;
+        private boolean held = true;
+
+        private Credit(TabletLine line, int bytes) {
+            this.line = line;
+            this.bytes = bytes;
+            line.claimed++;
+        }
+
+        /** Does nothing the second time. */
+        public void giveBack() {
+            if (held) {
+                held = false;
+                line.claimed--;
+                line.promise(-bytes);
+            }
+        }
+    }
+
+    /** Gives an append that has just come the credit that its stream was granted, if there is any. */
+    public @Nullable Credit claim(Call.Append call) {
+        TabletLine line = lines.isEmpty() ? null : lines.get(RowChecker.refOf(call));
+        return line == null ? null : line.claim(call);
+    }
+
+    /** Counts an append towards the shard's load, unless its ask has been counted for it. */
+    public void countOffered(long position, int bytes, @Nullable Credit credit) {
+        if (credit != null) {
+            load.countedAlready(credit.bytes);
+        }
         load.offered(position, bytes);
-        return credited;
     }
 
     /**
-     * Gives nothing if an append without credit may go on at once. Otherwise it may once the result completes, unless
+     * Gives nothing if the append may go on at once, as it always may with credit. Otherwise it may once the result completes, unless
      * that is with a failure to answer it with.
      *
      * @param bytes what its rows take in memory
      */
-    public @Nullable CompletableFuture<Reply> enter(Call.Append call, int bytes, Tablet tablet, Sender sender) {
-        AppendQueue line = lines.isEmpty() ? null : lines.get(tablet.ref());
+    public @Nullable CompletableFuture<Reply> enter(
+            Call.Append call, int bytes, Tablet tablet, Sender sender, @Nullable Credit credit) {
+        if (credit != null) {
+            credit.line.redeem(call, bytes, credit);
+            return null;
+        }
+        TabletLine line = lines.isEmpty() ? null : lines.get(tablet.ref());
         if ((line == null || line.waiting.isEmpty())
                 && closedThrottleOf(call.table()) == null
                 && backpressure.obstacleFor(tablet, bytes) == null) {
@@ -101,7 +134,7 @@ public final class Admission {
     public CompletableFuture<Reply> ask(Call.Append stream, int bytes, CompletableFuture<?> over) {
         load.offered(stream.position(), bytes);
         var ask = new Waiter(stream.stream(), bytes, true, over::isDone);
-        AppendQueue line = lineOf(RowChecker.refOf(stream));
+        TabletLine line = lineOf(RowChecker.refOf(stream));
         CompletableFuture<Reply> outcome = line.join(ask);
         over.thenRun(() -> line.withdraw(ask));
         return outcome;
@@ -116,12 +149,12 @@ public final class Admission {
     }
 
     /** For a batch that was let in by its size as sent, and is about to grow: its refusal, if the room has gone since. */
-    public Optional<Reply> refusalToGrow(Tablet tablet) {
+    public Optional<Reply.Failure> refusalToGrow(Tablet tablet) {
         return Optional.ofNullable(backpressure.refusalFor(tablet)).map(this::refuse);
     }
 
     /** Answers an append that cannot wait. */
-    public Reply refuse(String why) {
+    public Reply.Failure refuse(String why) {
         proveClaim();
         lastRefusal = why;
         refusedAtNanos = now();
@@ -143,7 +176,7 @@ public final class Admission {
     }
 
     public List<Wait> waits() {
-        List.copyOf(lines.values()).forEach(AppendQueue::forgetIfIdle);
+        List.copyOf(lines.values()).forEach(TabletLine::forgetIfIdle);
         var byTable = new LinkedHashMap<TableName, Wait>();
         lines.values().stream()
                 .filter(line -> !line.waitsOnPurpose())
@@ -165,8 +198,8 @@ public final class Admission {
         return throttle != null && throttle.isClosed() ? throttle : null;
     }
 
-    private AppendQueue lineOf(TabletRef tablet) {
-        return lines.computeIfAbsent(tablet, AppendQueue::new);
+    private TabletLine lineOf(TabletRef tablet) {
+        return lines.computeIfAbsent(tablet, TabletLine::new);
     }
 
     /** A node that let nothing in would never write, and so never learn that it has lost its claim (rule R6). */
@@ -214,7 +247,7 @@ public final class Admission {
         }
     }
 
-    private final class AppendQueue implements RowMemory.Line {
+    private final class TabletLine implements RowMemory.Line {
         private final TabletRef ref;
 
         /** The first stream has the next turn. */
@@ -225,6 +258,10 @@ public final class Admission {
 
         private long waitingBytes;
         private long promisedBytes;
+
+        /** How many appends have come for their credit, and have yet to use it. */
+        private int claimed;
+
         private @Nullable String obstacle;
         private boolean refusing;
         /** It waits for its namespace's limit, and meanwhile not for memory. */
@@ -235,7 +272,7 @@ public final class Admission {
         private long keptUntilNanos = now();
         private long lastLetIn = letIn;
 
-        AppendQueue(TabletRef ref) {
+        TabletLine(TabletRef ref) {
             this.ref = ref;
         }
 
@@ -370,18 +407,22 @@ public final class Admission {
             waiter.outcome.complete(LET_IN);
         }
 
-        /** Whether the append has credit. If so, nothing of its stream that came before it is left behind. */
-        boolean redeem(Call.Append call, int bytes) {
+        @Nullable
+        Credit claim(Call.Append call) {
             SequencedSet<Waiter> granted = promised.get(call.stream());
             if (granted == null || granted.getFirst().bytes < call.rows().length) {
-                return false;
+                return null;
             }
             Waiter ask = granted.getFirst();
             ask.removeFrom(promised);
-            promise(-ask.bytes);
-            load.countedAlready(ask.bytes);
-            if (bytes > ask.bytes) {
-                memory.letIn(table(), bytes - ask.bytes);
+            return new Credit(this, ask.bytes);
+        }
+
+        /** The stream's earlier appends are let in too. This one would otherwise hold its memory while it waits behind them. */
+        void redeem(Call.Append call, int bytes, Credit credit) {
+            credit.giveBack();
+            if (bytes > credit.bytes) {
+                memory.letIn(table(), bytes - credit.bytes);
             }
             lastLetIn = ++letIn;
             SequencedSet<Waiter> earlier = waiting.get(call.stream());
@@ -390,7 +431,6 @@ public final class Admission {
             }
             takeTurn();
             forgetIfIdle();
-            return true;
         }
 
         void withdraw(Waiter ask) {
@@ -431,7 +471,7 @@ public final class Admission {
         }
 
         void forgetIfIdle() {
-            if (waiting.isEmpty() && promised.isEmpty() && !throttled && now() - keptUntilNanos >= 0) {
+            if (waiting.isEmpty() && promised.isEmpty() && claimed == 0 && !throttled && now() - keptUntilNanos >= 0) {
                 lines.remove(ref, this);
             }
         }

@@ -1,7 +1,6 @@
 package io.tidewater.core.shard.ingest;
 
 import io.tidewater.api.table.Generation.LoggedRows;
-import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
@@ -9,7 +8,6 @@ import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.PackBuilder;
-import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.pack.PackWriter;
@@ -20,23 +18,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
- * Keeps large batches out of the log, where every other table's appends and seals would wait behind them. Each goes up
- * as a pack of its own, beside the others, and a small record then names it (rule R5). A stream's records are still
- * submitted in the order of its batches, and a batch that is sent again joins its first copy. Runs on the loop.
+ * Keeps large batches out of the log, where every other table's appends and seals would wait behind them. Each goes up as a pack of
+ * its own, beside the others, and a small record then names it (rule R5). Runs on the loop.
  */
 public final class LargeBatches {
     /** A pack of its own costs a PUT and a trip to the store, which is about what this much adds to a log write. */
     private static final long LEAST_BYTES = 1 << 20;
 
-    private record StreamKey(TabletRef tablet, String stream) {}
-
-    private record Place(StreamKey stream, long token, long offset, long sequence) {}
+    private record Place(TabletRef tablet, String stream, long token, long offset, long sequence) {}
 
     private record UnderWay(LogRecord.Append append, CompletableFuture<Outcome> outcome) {}
 
@@ -45,9 +38,6 @@ public final class LargeBatches {
     private final Workers pool;
     private final UploadWatch uploads;
     private final long leastBytes;
-
-    /** For each stream that has a batch on its way: completes once its latest has been submitted, or has failed. */
-    private final Map<StreamKey, CompletableFuture<Void>> turns = new HashMap<>();
 
     private final Map<Place, UnderWay> underWay = new HashMap<>();
 
@@ -59,59 +49,25 @@ public final class LargeBatches {
         this.leastBytes = Math.min(LEAST_BYTES, context.settings().mergeBytes() / 2);
     }
 
-    /**
-     * Tells the append's outcome once it is stored, in the log or beside it.
-     *
-     * @param obstacle asked just before the record is logged, if it has had to wait
-     */
-    public void submit(
-            LogRecord.Append append, Tablet tablet, Supplier<Optional<Outcome>> obstacle, Completion<Outcome> outcome) {
-        boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
-        // A job waits for its commit, as it does for a seal.
-        ShardLog.Pace pace = append.commit() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
-        if (large || (!turns.isEmpty() && turns.containsKey(new StreamKey(tablet.ref(), append.stream())))) {
-            outcome.follow(submitInTurn(append, tablet, obstacle, pace, large));
-        } else {
-            context.log().submit(append, pace, outcome);
-        }
+    public boolean isLarge(LogRecord.Append append) {
+        return append.rows() > 0 && append.batch().length >= leastBytes;
     }
 
-    private CompletableFuture<Outcome> submitInTurn(
-            LogRecord.Append append,
-            Tablet tablet,
-            Supplier<Optional<Outcome>> obstacle,
-            ShardLog.Pace pace,
-            boolean large) {
-        var key = new StreamKey(tablet.ref(), append.stream());
-        CompletableFuture<Void> submitted = Futures.pending();
-        CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
-        submitted.thenRun(() -> turns.remove(key, submitted));
-        // Not at once, or a long queue behind one batch would nest as deep as it is long.
-        Runnable endTurn = () -> context.env().loop().execute(() -> submitted.complete(null));
-        Function<LogRecord, CompletableFuture<Outcome>> log = record -> turn.thenCompose(_ -> {
-            CompletableFuture<Outcome> outcome = obstacle.get()
-                    .map(Futures::completed)
-                    .orElseGet(() -> context.log().submit(record, pace));
-            endTurn.run();
-            return outcome;
-        });
+    /** Stores the rows, and gives the outcome of the record that names them, which {@code log} submits. */
+    public CompletableFuture<Outcome> store(
+            LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Outcome>> log) {
         int bytes = append.batch().length;
         memory.countWaiting(bytes);
-        return (large ? joinOrUpload(key, append, tablet, log) : log.apply(append)).whenComplete((_, _) -> {
-            memory.countWaiting(-bytes);
-            if (!submitted.isDone()) {
-                turn.thenRun(endTurn);
-            }
-        });
+        return joinOrUpload(append, tablet, log).whenComplete((_, _) -> memory.countWaiting(-bytes));
     }
 
-    /** Otherwise a batch that takes longer than a call may wait would be encoded and sent anew each time, and never end. */
+    /**
+     * A batch that is sent again joins its first copy. Otherwise one that takes longer than a call may wait would be encoded and sent
+     * anew each time, and never end.
+     */
     private CompletableFuture<Outcome> joinOrUpload(
-            StreamKey stream,
-            LogRecord.Append append,
-            Tablet tablet,
-            Function<LogRecord, CompletableFuture<Outcome>> log) {
-        var place = new Place(stream, append.token(), append.offset(), append.sequence());
+            LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Outcome>> log) {
+        var place = new Place(tablet.ref(), append.stream(), append.token(), append.offset(), append.sequence());
         UnderWay earlier = underWay.get(place);
         if (earlier != null && isRepeat(append, earlier.append())) {
             // The first copy may be refused for a gap that has been filled since. Its write may have begun before this

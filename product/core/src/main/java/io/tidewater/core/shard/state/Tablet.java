@@ -4,6 +4,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableRules;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedKey;
@@ -205,11 +206,11 @@ public final class Tablet {
 
     /** If the append's place is taken, the schema in which it can be compared with what is there. A post's own node sees to that. */
     public OptionalInt schemaOfFirstCopy(Call.Append append, RecentBatches recent) {
-        return switch (append.purpose()) {
-            case null -> streams.schemaOfFirstCopy(append.stream(), append.offset(), recent);
-            case COMMIT -> transactions.schemaOfFirstCopy(append);
-            case PART -> staged.schemaOfFirstCopy(append.stream(), (int) append.sequence());
-            case POST -> OptionalInt.empty();
+        return switch (append.kind()) {
+            case AppendKind.Batch batch -> streams.schemaOfFirstCopy(batch.stream(), batch.offset(), recent);
+            case AppendKind.Commit commit -> transactions.schemaOfFirstCopy(commit, append.schemaId());
+            case AppendKind.PartBatch part -> staged.schemaOfFirstCopy(part.partId(), (int) part.index());
+            case AppendKind.Post _ -> OptionalInt.empty();
         };
     }
 

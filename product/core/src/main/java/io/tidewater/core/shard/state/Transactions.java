@@ -3,7 +3,7 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.snapshot.CommitContents;
@@ -56,17 +56,17 @@ public final class Transactions {
     }
 
     /** If an earlier copy of this commit may be stored, the schema in which it most likely is. */
-    OptionalInt schemaOfFirstCopy(Call.Append commit) {
-        SavedTransaction entry = named(commit.stream());
+    OptionalInt schemaOfFirstCopy(AppendKind.Commit commit, int sentSchemaId) {
+        SavedTransaction entry = named(commit.transaction());
         for (PastCommitter past : entry.committers()) {
-            if (past.token() == commit.token() && past.number() >= commit.sequence()) {
+            if (past.token() == commit.token() && past.number() >= commit.number()) {
                 return OptionalInt.of(
                         past.digest().namesParts()
-                                ? commit.schemaId()
+                                ? sentSchemaId
                                 : past.digest().schemaId());
             }
         }
-        return commit.sequence() <= entry.forgottenThrough() ? OptionalInt.of(commit.schemaId()) : OptionalInt.empty();
+        return commit.number() <= entry.forgottenThrough() ? OptionalInt.of(sentSchemaId) : OptionalInt.empty();
     }
 
     /** Nothing if the commit may go ahead. Otherwise what it has come to: an earlier copy is stored, or none can be. */

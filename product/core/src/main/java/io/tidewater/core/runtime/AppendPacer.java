@@ -1,0 +1,91 @@
+package io.tidewater.core.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how long an append may wait for company. Waking a thread, polling a socket and writing to one each cost more than the
+ * append itself, so a busy node does each once for many appends. That delays them little, because everything is timed by one
+ * <em>beat</em>: all busy logs write on it, and an append would have waited for the next one anyway.
+ *
+ * <pre>
+ * socket --poll--> inbox --look--> log --write--> store --> acknowledgement --flush--> socket
+ * </pre>
+ *
+ * Each step runs on its own thread, and asks here when its next one is due. A node with few appends holds up none of them for more
+ * than a few milliseconds. The measurements are in journal/decisions/speed/one-beat.md. Pure.
+ */
+public final class AppendPacer {
+    /** Polls are this far apart, or a multiple of it. */
+    public static final long POLL_STEP_NANOS = 8_000_000;
+
+    /** A relay also hears of acknowledgements only by polling, and a node of pings. */
+    private static final int MOST_POLL_STEPS = 2;
+
+    /** The last poll before a write leaves this long for checking rows. */
+    private static final long POLL_LEAD_MILLIS = 5;
+
+    /** About 1,500 appends a second. A few clients that make one call after another are never held up. */
+    private static final int CROWD_OF_CALLS = 200;
+
+    /** How long an append lies in the inbox before the loop is woken for it. */
+    public static final Duration FIRST_LOOK = Duration.ofMillis(3);
+
+    /** While a crowd of appends comes in this time, the loop looks into its inbox this often, and nobody has to wake it. */
+    public static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+    private static final int CROWD_BETWEEN_LOOKS = 32;
+
+    private static final long ACK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** An append that has taken this long is late. */
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** With this many connections waiting, writing to sockets is the largest part of their thread's work. */
+    private static final int CROWD_OF_CONNECTIONS = 32;
+
+    private AppendPacer() {}
+
+    /** Whether a socket thread should poll at intervals, and not be woken for each message. */
+    public static boolean pacesPolls(long callsUnderWay) {
+        return callsUnderWay >= CROWD_OF_CALLS;
+    }
+
+    /**
+     * The time to the next poll: about a quarter of the time to the last poll before the next write, counted back from there in whole
+     * steps. So polls are close together only just before a write.
+     */
+    public static long nanosToPoll(Duration beat, long wallMillis) {
+        long left = nanosToWrite(beat, wallMillis + POLL_LEAD_MILLIS);
+        long steps = (left + POLL_STEP_NANOS / 2) / POLL_STEP_NANOS;
+        return left - (steps - Math.clamp(Math.ceilDiv(steps, 4), 1, MOST_POLL_STEPS)) * POLL_STEP_NANOS;
+    }
+
+    /** Whether the loop should go on looking into its inbox at intervals. */
+    public static boolean pacesLooks(long callsBetweenLooks) {
+        return callsBetweenLooks >= CROWD_BETWEEN_LOOKS;
+    }
+
+    /**
+     * How long a log that writes now must wait before it writes again. Beats are multiples of wall time, so they fall together on every
+     * machine whose clock is right.
+     */
+    public static long nanosToWrite(Duration beat, long wallMillis) {
+        long nanos = beat.toNanos();
+        return nanos == 0 ? 0 : nanos - Math.floorMod(wallMillis * 1_000_000, nanos);
+    }
+
+    /** Whether an acknowledgement may wait for the others of its batch until it {@link #isLate}. Otherwise it waits for {@link #ackHold}. */
+    public static boolean holdsAcksUntilLate(long waitedNanos, int busyConnections) {
+        return !isLate(waitedNanos) && busyConnections >= CROWD_OF_CONNECTIONS;
+    }
+
+    public static boolean isLate(long waitedNanos) {
+        return waitedNanos >= LATE_NANOS;
+    }
+
+    /** A late acknowledgement is still held for half the time. With no hold, a node that is behind would have more writes to make. */
+    public static Duration ackHold(long waitedNanos) {
+        return Duration.ofNanos(Math.clamp(LATE_NANOS - waitedNanos, ACK_HOLD_NANOS / 2, ACK_HOLD_NANOS));
+    }
+}
