@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import java.io.IOException;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,20 +16,30 @@ final class NativeLibraries {
 
     private NativeLibraries() {}
 
-    /** Has them unpacked in {@code spare} if the temporary folder has no room. Call it before any is used. */
+    /** Has them unpacked in {@code spare} if they cannot be loaded from the temporary folder. Call it before any is used. */
     static void findRoom(Path spare) {
         var temporary = new File(System.getProperty("java.io.tmpdir"));
         File folder = spare.toAbsolutePath().toFile();
-        if (!hasRoom(temporary) && (folder.mkdirs() || folder.exists()) && hasRoom(folder)) {
+        if (!suits(temporary) && (folder.mkdirs() || folder.exists()) && suits(folder)) {
             LOG.warn(
-                    "The temporary folder {} is full or takes no writes, so libraries are unpacked in {}",
+                    "The temporary folder {} is full, read-only or mounted noexec, so libraries are unpacked in {}",
                     temporary,
                     folder);
             FOLDER_PROPERTIES.forEach(name -> System.getProperties().putIfAbsent(name, folder.getPath()));
         }
     }
 
-    private static boolean hasRoom(File folder) {
-        return folder.isDirectory() && folder.canWrite() && folder.getUsableSpace() >= ROOM_BYTES;
+    private static boolean suits(File folder) {
+        if (folder.getUsableSpace() < ROOM_BYTES) {
+            return false;
+        }
+        try {
+            File probe = File.createTempFile("tidewater-", ".probe", folder);
+            // On a noexec mount, a file that has the permission is still not executable.
+            boolean runs = probe.setExecutable(true) && probe.canExecute();
+            return probe.delete() && runs;
+        } catch (IOException unwritable) {
+            return false;
+        }
     }
 }

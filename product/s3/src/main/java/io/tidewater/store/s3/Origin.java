@@ -47,7 +47,7 @@ final class Origin {
         this.port = url.getPort() > 0 ? url.getPort() : (tls == null ? 80 : 443);
         this.sockets = sockets;
         this.tls = tls;
-        this.proxy = configuredProxy(url.getScheme(), host);
+        this.proxy = configuredProxy(url.getScheme(), host, port);
         this.addresses = new Addresses(proxy == null ? host : proxy.host(), resolver);
         if (proxy != null && proxy.userName().isPresent()) {
             String user = proxy.userName().get() + ":" + proxy.password().orElse("");
@@ -134,14 +134,11 @@ final class Origin {
     }
 
     /** From system properties or the environment. One that is set for plain HTTP alone serves for both. */
-    private static @Nullable ProxyConfigProvider configuredProxy(String scheme, String host) {
+    private static @Nullable ProxyConfigProvider configuredProxy(String scheme, String host, int port) {
         for (String each : new String[] {scheme, "http"}) {
             var proxy = ProxyConfigProvider.fromSystemEnvironmentSettings(true, true, each);
             if (proxy != null && proxy.host() != null) {
-                boolean exempt = proxy.nonProxyHosts().stream()
-                        .map(String::strip)
-                        .anyMatch(pattern ->
-                                host.matches(pattern) || (pattern.startsWith(".") && host.endsWith(pattern)));
+                boolean exempt = proxy.nonProxyHosts().stream().anyMatch(entry -> NoProxy.covers(entry, host, port));
                 return exempt ? null : proxy;
             }
         }
