@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.tidewater.api.schema.Schema;
 import static io.tidewater.server.Http.quoted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,6 +58,8 @@ class TokensAndTlsTest {
     private static final String WEB_WRITER = "writer-0123456789abcdef";
     private static final String WEB_READER = "reader-0123456789abcdef";
 
+    private static final String CREATOR = "creator-0123456789abcdef";
+
     @TempDir
     static Path dir;
 
@@ -77,6 +80,7 @@ class TokensAndTlsTest {
                         "node * " + NODE,
                         "admin * " + ADMIN,
                         "write web " + WEB_WRITER,
+                        "create results " + CREATOR,
                         "read web,docs " + WEB_READER));
         String certificate = pem("CERTIFICATE", keys.getCertificate("node").getEncoded());
         cluster = new TestCluster(
@@ -126,6 +130,32 @@ class TokensAndTlsTest {
             socket.startHandshake();
             assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
         }
+    }
+
+    @Test
+    void aCreatorMakesAndFillsTablesInItsNamespaceButCannotDropOrChangeThem() {
+        Http creator = stranger.as(CREATOR);
+        String elsewhere = Http.quoted("{'table': 'web.mine', 'columns': 'id long'}");
+        try (Tidewater job = clientBuilder().token(CREATOR).build()) {
+            job.createTable("results.daily", "id long");
+
+            assertThat(creator.post("/v1/tables/results.daily/rows", "{\"id\": 1}").status())
+                    .isEqualTo(200);
+            assertThatThrownBy(() -> job.dropTable("results.daily")).hasMessageContaining("admin role");
+            assertThatThrownBy(() -> job.dropColumn("results.daily", "id")).hasMessageContaining("admin role");
+            assertThatThrownBy(() -> job.delete("results.daily", "id = 1")).hasMessageContaining("admin role");
+            assertThat(creator.post("/v1/tables", elsewhere).code()).isEqualTo("forbidden");
+            assertThat(stranger.as(WEB_WRITER).post("/v1/tables", elsewhere).code())
+                    .isEqualTo("forbidden");
+        } finally {
+            try (Tidewater owner = clientBuilder().token(ADMIN).build()) {
+                owner.dropTable("results.daily");
+            }
+        }
+    }
+
+    private static Tidewater.Builder clientBuilder() {
+        return Tidewater.builder(peer).caFile(dir.resolve("CERTIFICATE"));
     }
 
     @Test

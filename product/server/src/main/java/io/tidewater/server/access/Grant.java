@@ -90,6 +90,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
         return switch (call) {
             case Call.Append _, Call.OpenStream _, Call.DeleteStream _, Call.BringColumns _, Call.FindKey _ ->
                 Role.WRITE;
+            case Call.CreateTable create when create.restoring() == null -> Role.CREATE;
             case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
             case Call.CommitParts commit when commit.replace() != null && !commit.needsPermit() -> Role.ADMIN;
             case Call.OpenTransaction _, Call.CommitParts _, Call.DeleteTransaction _ -> Role.WRITE;

@@ -8,7 +8,9 @@ public enum Role {
     READ,
     /** Open, append to and delete streams. */
     WRITE,
-    /** Create, alter and drop tables, and remove rows. */
+    /** Create tables. */
+    CREATE,
+    /** Alter and drop tables, and remove rows. */
     ADMIN,
     /** Send the calls between nodes. */
     NODE;
