@@ -49,7 +49,7 @@ class Secured(Cluster):
 
     def admit(self, node: str, *admins: str) -> None:
         lines = [f"node * {node}-0123456789abcdef", *(f"admin * {token}" for token in admins)]
-        (self.folder / "tokens-file").write_text("\n".join(lines))
+        (self.folder / "tokens-file").write_text("\n".join(lines) + "\n")
 
     def start_node(self, name: str) -> str:
         address = f"127.0.0.1:{free_port()}"
@@ -92,7 +92,7 @@ def is_refused(client: Client) -> bool:
 
 
 def test_bad_files_change_nothing_and_a_removed_token_loses_its_open_connection(secured: Secured) -> None:
-    (secured.folder / "tokens-file").write_text(f"admin * {SPARE}")
+    (secured.folder / "tokens-file").write_text(f"admin * {SPARE}\n")
     trustme.CA().issue_cert("127.0.0.1").private_key_pem.write_to_path(secured.folder / "tls-key")
     secured.await_log("Cannot reload", "tokens-file")
     secured.await_log("Cannot reload", "tls-cert")
@@ -159,7 +159,7 @@ def test_a_token_that_loses_its_rights_loses_the_requests_that_it_has_begun(secu
         paused = reading.getresponse()
 
         lines = ["node * first-0123456789abcdef", f"admin * {NEW}", f"admin * {SPARE}", rights]
-        (secured.folder / "tokens-file").write_text("\n".join(lines))
+        (secured.folder / "tokens-file").write_text("\n".join(lines) + "\n")
         wait_until(lambda: not is_refused(spare), "the changed tokens")
 
         for route, connection in begun.items():
@@ -199,26 +199,26 @@ def test_an_expired_certificate_is_neither_taken_up_nor_started_with(secured: Se
 
 def test_a_tokens_file_that_stops_within_a_token_changes_nothing(secured: Secured) -> None:
     tokens = secured.folder / "tokens-file"
-    tokens.write_text(tokens.read_text()[:-2])
+    tokens.write_text(tokens.read_text()[:-3])
 
-    secured.await_refusal("ends within a token")
+    secured.await_refusal("ends within a line")
 
     with secured.client(OLD) as whole, secured.client(OLD[:-2]) as part:
         assert not is_refused(whole)
         assert is_refused(part)
 
 
-@known("A file that stops after a whole line looks like one from which tokens were removed")
 def test_a_tokens_file_that_is_still_being_written_changes_nothing(secured: Secured) -> None:
     path = secured.folder / "tokens-file"
     first_line = path.read_text().splitlines()[0]
-    with path.open("w") as unfinished, secured.client(OLD) as tw:
-        print(first_line, file=unfinished, flush=True)
-        wait_until(lambda: re.search("Reloaded|Cannot reload", secured.log()), "the node to judge the file")
+    with secured.client(OLD) as old, secured.client(NEW) as new:
+        with path.open("w") as unfinished:
+            print(first_line, file=unfinished, flush=True)
+            secured.await_refusal("is still being written")
+            assert not is_refused(old)
+            print(f"admin * {NEW}", file=unfinished)
 
-        refused = is_refused(tw)
-    with the_fault():
-        assert not refused
+        wait_until(lambda: not is_refused(new), "the finished file to be taken up")
 
 
 @known("The store checks a signed URL, and knows nothing of tokens")
@@ -261,7 +261,7 @@ def test_an_earlier_tokens_file_without_a_last_newline_is_taken_again(secured: S
     def put_in_place(text: str, reloads: int) -> None:
         (secured.folder / "next").write_text(text)
         (secured.folder / "next").rename(tokens)
-        wait_until(lambda: len(re.findall("Reloaded|within a token", secured.log())) >= reloads, "the node to judge it")
+        wait_until(lambda: len(re.findall("Reloaded|within a line", secured.log())) >= reloads, "the node to judge it")
 
     put_in_place(first.replace(OLD, other), 1)
     put_in_place(first, 2)
@@ -270,13 +270,11 @@ def test_an_earlier_tokens_file_without_a_last_newline_is_taken_again(secured: S
         assert (is_refused(revoked), is_refused(restored)) == (True, False)
 
 
-def test_a_tokens_file_that_stops_twice_admits_no_part_of_a_token(secured: Secured) -> None:
-    tokens = secured.folder / "tokens-file"
-    whole = tokens.read_text()
-    tokens.write_text(whole.splitlines()[0])
-    secured.await_log("Reloaded", "tokens-file")
-    tokens.write_text(whole[:-2])
-    wait_until(lambda: len(re.findall("Reloaded|within a token", secured.log())) > 1, "the node to judge the file")
+def test_a_tokens_file_that_stops_within_a_new_token_admits_no_part_of_it(secured: Secured) -> None:
+    with (secured.folder / "tokens-file").open("a") as tokens:
+        tokens.write(f"admin * {NEW[:-2]}")
 
-    with secured.client(OLD[:-2]) as part:
+    secured.await_refusal("ends within a line")
+
+    with secured.client(NEW[:-2]) as part:
         assert is_refused(part)

@@ -16,11 +16,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node listens, what it is called, and whom it lets in. Unsafe combinations fail before anything is bound. */
@@ -58,6 +57,10 @@ final class Exposure {
         if (socket.getAddress().isAnyLocalAddress()
                 && settings.find(Options.ADVERTISE).isEmpty()) {
             throw invalid("listening on " + listen.host() + " needs --advertise: the address that others should use");
+        }
+        if (sendsTokensInClear() && !settings.get(Options.PLAINTEXT)) {
+            throw invalid("listening on " + listen.host() + " without TLS would send tokens and rows unencrypted: set"
+                    + " --tls-cert and --tls-key, or add --plaintext if something else protects the network");
         }
         var _ = address(listen.port());
     }
@@ -111,11 +114,8 @@ final class Exposure {
     /** Takes up new tokens, certificates and authorities as their files change, until the result is closed. */
     FileWatch keepCurrent(String address, HttpListener listener, Connections connections) {
         var watch = new FileWatch();
-        var earlierWords = new HashSet<String>();
         settings.find(Options.TOKENS_FILE)
-                .ifPresent(file -> follow(watch, List.of(file), (before, texts) -> {
-                    earlierWords.addAll(Tokens.wordsOf(before.getFirst()));
-                    Tokens.requireWhole(file, texts.getFirst(), earlierWords);
+                .ifPresent(file -> follow(watch, List.of(file), texts -> {
                     Tokens next = Tokens.parse(file, texts.getFirst());
                     // First, or a new token's request could be admitted and then cut.
                     connections.keepOnly(next.grants());
@@ -123,7 +123,7 @@ final class Exposure {
                     renewTowardsPeers();
                 }));
         settings.find(Options.TLS_CA)
-                .ifPresent(file -> follow(watch, List.of(file), (_, _) -> {
+                .ifPresent(file -> follow(watch, List.of(file), _ -> {
                     // Fails if the file holds no certificates.
                     trusting = HttpOptions.defaults().withCaFile(file);
                     renewTowardsPeers();
@@ -132,12 +132,12 @@ final class Exposure {
             follow(
                     watch,
                     List.of(settings.get(Options.TLS_CERT), settings.get(Options.TLS_KEY)),
-                    (_, texts) -> listener.present(pair(texts.getFirst(), texts.getLast()), address));
+                    texts -> listener.present(pair(texts.getFirst(), texts.getLast()), address));
         }
         return watch;
     }
 
-    private void follow(FileWatch watch, List<Path> files, BiConsumer<List<String>, List<String>> apply) {
+    private void follow(FileWatch watch, List<Path> files, Consumer<List<String>> apply) {
         watch.follow(files, files.stream().map(this::textAtStart).toList(), apply);
     }
 

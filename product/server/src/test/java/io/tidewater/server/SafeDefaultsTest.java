@@ -67,6 +67,19 @@ class SafeDefaultsTest {
         assertRefused(Map.of("advertise", "tidewater_node_1:7400"), "letters, digits, hyphens and dots");
     }
 
+    /** An {@link Exposure} only judges settings, so no port is opened here. */
+    @Test
+    void listeningBeyondLoopbackWithoutTlsMustBeAskedFor(@TempDir Path dir) throws IOException {
+        String tokens = Files.writeString(dir.resolve("tokens"), "node * 0123456789abcdef")
+                .toString();
+        var open = Map.of("listen", "0.0.0.0:0", "tokens-file", tokens, "advertise", "127.0.0.1:1");
+
+        assertRefused(open, "add --plaintext");
+        assertThat(new Exposure(ServerSettings.resolve(open, Map.of("TIDEWATER_PLAINTEXT", "true")))
+                        .sendsTokensInClear())
+                .isTrue();
+    }
+
     private static void assertRefused(Map<String, String> flags, String cause) {
         assertThatThrownBy(() -> new Exposure(ServerSettings.resolve(flags, Map.of())))
                 .isInstanceOf(TidewaterException.class)

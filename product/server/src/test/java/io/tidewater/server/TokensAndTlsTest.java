@@ -1,6 +1,5 @@
 package io.tidewater.server;
 
-import io.tidewater.api.schema.Schema;
 import static io.tidewater.server.Http.quoted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,7 +138,8 @@ class TokensAndTlsTest {
         try (Tidewater job = clientBuilder().token(CREATOR).build()) {
             job.createTable("results.daily", "id long");
 
-            assertThat(creator.post("/v1/tables/results.daily/rows", "{\"id\": 1}").status())
+            assertThat(creator.post("/v1/tables/results.daily/rows", "{\"id\": 1}")
+                            .status())
                     .isEqualTo(200);
             assertThatThrownBy(() -> job.dropTable("results.daily")).hasMessageContaining("admin role");
             assertThatThrownBy(() -> job.dropColumn("results.daily", "id")).hasMessageContaining("admin role");

@@ -18,11 +18,15 @@ public final class NodeFlags implements IModelTransformer {
     public CommandSpec transform(CommandSpec command) {
         for (Setting<?> setting : Options.ALL) {
             String usual = setting.defaultText().isEmpty() ? "" : " Default: " + setting.defaultText() + ".";
-            command.addOption(OptionSpec.builder("--" + setting.key())
+            var flag = OptionSpec.builder("--" + setting.key())
                     .type(String.class)
                     .paramLabel(setting.unit())
-                    .description((setting.reason() + usual).replace("%", "%%"))
-                    .build());
+                    .description((setting.reason() + usual).replace("%", "%%"));
+            if (setting.defaultText().equals("false")) {
+                // A switch that is off by default is turned on by its name alone.
+                flag.arity("0..1").fallbackValue("true");
+            }
+            command.addOption(flag.build());
         }
         return command;
     }

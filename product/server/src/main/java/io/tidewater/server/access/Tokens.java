@@ -51,20 +51,6 @@ public final class Tokens {
         return tokens;
     }
 
-    /** Refuses a text whose writer seems to have stopped within one of the {@code words} of earlier texts. */
-    public static void requireWhole(Path file, String text, Set<String> words) {
-        String last = wordsOf(text).getLast();
-        if (TOKEN.matcher(last).matches()
-                && !words.contains(last)
-                && words.stream().anyMatch(word -> word.startsWith(last))) {
-            throw invalid(file + " ends within a token: finish it, or end its last line");
-        }
-    }
-
-    public static List<String> wordsOf(String text) {
-        return List.of(text.split("\\s", -1));
-    }
-
     /** What this node shows its peers: the first node token. It accepts all of them, so that one can be replaced. */
     public @Nullable String nodeToken() {
         return nodeToken;
@@ -85,7 +71,7 @@ public final class Tokens {
         Role role = Arrays.stream(Role.values())
                 .filter(each -> each.name().equalsIgnoreCase(fields[0]))
                 .findAny()
-                .orElseThrow(() -> invalid(place + "the role is read, write, admin or node"));
+                .orElseThrow(() -> invalid(place + "the role is read, write, create, admin or node"));
         String token = fields[2];
         if (!TOKEN.matcher(token).matches()) {
             throw invalid(place + "a token is 16 to 512 ASCII characters, such as `openssl rand -hex 24` prints");

@@ -37,7 +37,7 @@ public final class Options {
             "listen",
             Kind.ADDRESS,
             "127.0.0.1:7400",
-            "Where to listen. Anything but loopback needs tokens-file. Port 0 picks a free port.");
+            "Where to listen. Anything but loopback needs tokens-file, and tls-cert or plaintext. Port 0 picks a free port.");
     public static final Setting<String> ADVERTISE = add(
             "advertise",
             Kind.URL,
@@ -53,6 +53,12 @@ public final class Options {
     public static final Setting<Path> TLS_KEY = add("tls-key", Kind.PATH, "", "The PEM private key of tls-cert.");
     public static final Setting<Path> TLS_CA = add(
             "tls-ca", Kind.PATH, "", "PEM certificates that peers' certificates must chain to. Unset, the JDK's own.");
+
+    public static final Setting<Boolean> PLAINTEXT = add(
+            "plaintext",
+            Kind.BOOLEAN,
+            "false",
+            "Whether to listen beyond loopback without TLS, so that tokens and rows cross the network unencrypted.");
 
     public static final Setting<Path> DIR = add(
             "dir",

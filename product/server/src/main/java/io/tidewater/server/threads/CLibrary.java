@@ -5,14 +5,14 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** Functions of the system's C library. */
-final class CLibrary {
+public final class CLibrary {
     private CLibrary() {}
 
-    static boolean has(String name) {
+    public static boolean has(String name) {
         return Linker.nativeLinker().defaultLookup().find(name).isPresent();
     }
 
-    static MethodHandle function(String name, FunctionDescriptor type, Linker.Option... options) {
+    public static MethodHandle function(String name, FunctionDescriptor type, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
     }
