@@ -788,7 +788,7 @@ public final class ShardState implements LogState {
         return recent;
     }
 
-    /** About how much memory its tablets, schemas, writers and tombstones take. Rows are counted by {@link #holdings}. */
+    /** About how much memory its tablets, schemas, writers and tombstones take. Rows are counted by {@link #packReferences}. */
     public long stateBytes() {
         return (long) TABLET_BYTES * tablets.size()
                 + schemas.sizeBytes()
