@@ -1,18 +1,17 @@
-"""Builds of other releases than this checkout's. Run this file to make them ahead of the tests."""
+"""Builds the last release from the repository's history. Run this file to build it ahead of the tests."""
 
 import fcntl
 import shutil
 import subprocess
-import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness import CLEAN_ENV, ROOT
 
-FORMAT_2 = "7fb5a260"
 FORMAT_3 = "9cbbed40"
+# Release 0.4, the only one whose nodes and clients run beside this one's. proof/fixtures stands for those before it.
+LAST = "1e1de1ee"
 
 
 def release(commit: str) -> Path:
@@ -39,5 +38,4 @@ def jdk_tool(name: str) -> Path:
 
 
 if __name__ == "__main__":
-    with ThreadPoolExecutor() as builders:
-        print(*builders.map(release, [FORMAT_3] if "--last" in sys.argv else [FORMAT_2, FORMAT_3]), sep="\n")
+    print(release(LAST))

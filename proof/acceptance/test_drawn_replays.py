@@ -13,7 +13,7 @@ import tidewater
 
 from frail import FrailCluster
 from harness import LAUNCHER
-from releases import FORMAT_3, release
+from releases import LAST, release
 from repairs import NO_PACKS, stop_nodes
 
 TABLES = 24
@@ -105,7 +105,7 @@ class Story:
 
 @pytest.mark.parametrize("writer", ["old", "new"])
 def test_both_releases_replay_a_drawn_log_alike(frail: FrailCluster, writer: str) -> None:
-    old = str(release(FORMAT_3) / "tidewater")
+    old = str(release(LAST) / "tidewater")
     frail.launcher = old
     del frail.urls[1]
     frail.start_nodes(*NO_PACKS)

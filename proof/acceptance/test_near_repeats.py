@@ -11,8 +11,8 @@ from urllib.error import HTTPError
 
 from frail import FrailCluster, StoreRequest
 from harness import LAUNCHER, wait_until
-from releases import FORMAT_3, release
-from repairs import TABLE, Writer, create, post, stop_nodes
+from releases import LAST, release
+from repairs import TABLE, Writer, create, post
 from test_backup import connect
 
 REFUSALS = ["offset_overlap", "commit_conflict", "key_reused"]
@@ -57,54 +57,8 @@ def test_values_with_equal_checksums_are_told_apart(frail: FrailCluster) -> None
     assert send(frame_of(b"two")) == REFUSALS
 
 
-def test_repeats_are_confirmed_across_the_rise_to_level_4(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    del frail.urls[1]
-    frail.start_nodes()
-    send = sender_to_fixed_places(frail)
-    assert send(frame_of(b"one")) == [None] * 3
-    stop_nodes(frail)
-    frail.launcher = LAUNCHER
-    frail.start_nodes("--failure-timeout=500ms")
-    wait_until(lambda: "now at level 4" in frail.log(), "the next level")
-
-    assert send(frame_of(b"one")) == [None] * 3
-    assert send(frame_of(b"three")) == REFUSALS
-    with connect(frail) as client:
-        client.rename_column(TABLE, "frame", "packet")
-        assert send(frame_of(b"one")) == [None] * 3
-        assert client.scan(TABLE).count() == 3
-
-
-def test_a_streams_batches_are_known_across_the_rise_to_level_4(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    del frail.urls[1]
-    frail.start_nodes("--pack-interval=10h")
-    frail.run("table", "create", TABLE, "--columns", "id long, note string")
-    job = Writer(frail)
-    notes = ["a", "b", None, "c", "d", "e", "f", "g"]
-
-    def append(start: int, end: int) -> str | None:
-        rows = "\n".join(json.dumps({"id": at, "note": notes[at]}) for at in range(start, end))
-        return post(frail, f"{job.path}/append?handle={job.handle}&offset={start}", rows.encode()).get("code")
-
-    assert [append(0, 2), append(2, 4), append(4, 6)] == [None] * 3
-    frail.kill_nodes()
-    frail.launcher = LAUNCHER
-    frail.start_nodes("--failure-timeout=500ms", "--pack-interval=10h")
-    wait_until(lambda: "now at level 4" in frail.log(), "the next level")
-    assert append(6, 8) is None
-
-    repeats = {"first": append(0, 2), "begins without text": append(2, 4), "joined": append(4, 8)}
-    assert repeats == {"first": None, "begins without text": None, "joined": "commit_forgotten"}
-    notes[3] = notes[4] = "other"
-    assert [append(2, 4), append(4, 8)] == ["commit_forgotten", "offset_overlap"]
-    with connect(frail) as client:
-        assert client.scan(TABLE).count() == 8
-
-
 def test_a_replacement_is_repeated_through_a_node_of_the_other_release(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
+    frail.launcher = str(release(LAST) / "tidewater")
     frail.start_nodes()
     frail.run("table", "create", TABLE, "--columns", "day int, amount float")
     with connect(frail) as client:

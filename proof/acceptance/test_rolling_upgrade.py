@@ -1,4 +1,4 @@
-"""This release replaces 0.3 one node at a time, through kills and under the load of old and new clients."""
+"""This release replaces 0.4 one node at a time, through kills and under the load of old and new clients."""
 
 import subprocess
 from uuid import uuid4
@@ -8,7 +8,7 @@ import tidewater
 
 from frail import FrailCluster, StoreRequest
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, ROOT, wait_until
-from releases import FORMAT_3, release
+from releases import LAST, release
 from repairs import NO_PACKS, TABLE, Writer, notes, stop_nodes
 from steady_load import steady_load
 
@@ -18,7 +18,7 @@ QUICKER = "--failure-timeout=500ms"
 
 @pytest.mark.parametrize("old_clients", [True, False])
 def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clients: bool) -> None:
-    frail.launcher = old = str(release(FORMAT_3) / "tidewater")
+    frail.launcher = old = str(release(LAST) / "tidewater")
     versions: set[int] = set()
     looks: list[StoreRequest] = []
 
@@ -40,17 +40,15 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.launcher = launcher
         frail.start_node(number, QUICKER)
 
-    def commit_a_part() -> set[int]:
-        """Its record has more at the next level."""
+    def commit_a_part() -> None:
         with tidewater.connect(frail.urls[0]) as client:
             table = client.create_table(f"parts.t{uuid4().hex}", {"id": "int64"}).name
             with client.transaction(table, "job") as out:
                 out.commit(parts=[client.stage(table, [{"id": 1}])])
-        return versions
 
     frail.proxy.mischief = note
     frail.start_nodes(QUICKER)
-    with steady_load(frail, release(FORMAT_3) if old_clients else ROOT) as load:
+    with steady_load(frail, release(LAST) if old_clients else ROOT) as load:
         replace(0, LAUNCHER)
         commit_a_part()
         crash(1, old)
@@ -60,12 +58,12 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         # The old node reads all that the new one has written.
         frail.stop_node(0)
         load.await_progress()
-        assert max(versions) == 3
+        assert max(versions) == 4
 
         frail.start_node(0, QUICKER)
         replace(1, LAUNCHER)
-        wait_until(lambda: "the cluster is now at level 4" in frail.log(), "the next level")
-        wait_until(lambda: 4 in commit_a_part(), "a record of the next level")
+        wait_until(lambda: "the cluster is now at level 5" in frail.log(), "the next level")
+        commit_a_part()
         load.await_progress()
 
         frail.nodes[1].kill()
@@ -73,7 +71,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.launcher = old
         frail.nodes[1] = frail.launch_node(1)
         assert frail.nodes[1].wait(PATIENCE_S) == 1
-        assert "the cluster is at level 4, and this release knows levels up to 3" in frail.log()
+        assert "the cluster is at level 5, and this release knows levels up to 4" in frail.log()
 
     refused = subprocess.run(
         [old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False, timeout=PATIENCE_S
@@ -85,7 +83,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
 def test_both_releases_replay_a_writer_alike_after_one_of_two_like_names_is_dropped(
     frail: FrailCluster, owner: str
 ) -> None:
-    old = str(release(FORMAT_3) / "tidewater")
+    old = str(release(LAST) / "tidewater")
     frail.launcher = old
     del frail.urls[1]
     frail.start_nodes(*NO_PACKS)
@@ -123,12 +121,12 @@ def test_both_releases_replay_a_writer_alike_after_one_of_two_like_names_is_drop
 
 def test_a_copy_of_the_identity_stands_in_for_an_upgraded_cluster_at_its_level(frail: FrailCluster) -> None:
     del frail.urls[1]
-    frail.launcher = old = str(release(FORMAT_3) / "tidewater")
+    frail.launcher = old = str(release(LAST) / "tidewater")
     frail.start_nodes(QUICKER)
     frail.stop_node(0)
     frail.launcher = LAUNCHER
     frail.start_node(0, QUICKER)
-    wait_until(lambda: "the cluster is now at level 4" in frail.log(), "the next level")
+    wait_until(lambda: "the cluster is now at level 5" in frail.log(), "the next level")
     frail.kill_nodes()
 
     frail.on_object("PUT", "cluster", frail.on_object("GET", "identity"))
@@ -136,6 +134,6 @@ def test_a_copy_of_the_identity_stands_in_for_an_upgraded_cluster_at_its_level(f
     refused = subprocess.run(
         [old, "verify"], env={**CLEAN_ENV, **frail.env}, capture_output=True, check=False, timeout=PATIENCE_S
     )
-    assert refused.returncode == 1 and b"the cluster is at level 4" in refused.stderr
+    assert refused.returncode == 1 and b"the cluster is at level 5" in refused.stderr
     frail.run("verify")
     frail.start_nodes()

@@ -1,5 +1,6 @@
 """Every release opens, whole, a cluster that an earlier one left on several buckets, or after accepting a loss."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -7,7 +8,7 @@ import tidewater
 
 from frail import FrailCluster
 from harness import ROOT
-from repairs import TABLE, Writer, notes, post
+from repairs import NO_PACKS, TABLE, Writer, notes, post
 from spread_fixture import AT_HOME, AWAY, STORE, TABLES, UNMERGED, rows_of, upload
 
 
@@ -62,3 +63,21 @@ def test_format_3_keeps_the_end_of_an_incarnation_and_each_streams_first_row(fra
 
     assert writer.attempt("another row").get("code") == "offset_overlap"
     writer.append(AT_HOME)
+
+
+def test_batches_that_format_3_stored_are_told_from_other_rows_beside_newer_ones(frail: FrailCluster):
+    """Level 4 changed how rows are hashed, and a stored hash does not say at which level it was made."""
+    upload(ROOT / "proof/fixtures/mended-3", frail)
+    frail.start_nodes(*NO_PACKS)
+    job = Writer(frail, AT_HOME)
+
+    def send(offset: int, *texts: str) -> str | None:
+        rows = "\n".join(json.dumps({"note": text}) for text in texts)
+        return post(frail, f"{job.path}/append?handle={job.handle}&offset={offset}", rows.encode()).get("code")
+
+    assert (send(1, "after the loss"), send(1, "other")) == (None, "offset_overlap")
+    assert send(2, "now") is None
+
+    assert send(1, "after the loss", "now") == "commit_forgotten"
+    assert send(1, "after the loss", "other") == "offset_overlap"
+    assert notes(frail) == ["after the loss", AWAY, AT_HOME, "now"]

@@ -75,7 +75,6 @@ def main() -> int:
             until_stopped=bool(options.every_fault or options.roll_from),
             batch_jobs=not options.upgrade_from,
             prunes=not options.upgrade_from,
-            repeats_parts=not old_build,
             vault=LocalVault(cluster) if options.backups else None,
         )
         try:

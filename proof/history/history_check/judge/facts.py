@@ -125,10 +125,8 @@ class Facts:
 
     @cached_property
     def upgraded(self) -> float:
-        """From when no node was of an earlier release."""
-        return max(
-            (each.done for each in self.of("fault") if each.request["fault"] in ("roll", "upgrade")), default=-inf
-        )
+        """From when no node was of a release before 0.4. Those promised less."""
+        return max((each.done for each in self.of("fault") if each.request["fault"] == "upgrade"), default=-inf)
 
     def table_of(self, event: Event) -> Table:
         return self.tables[event.request["table_id"]]

@@ -64,7 +64,6 @@ class Load:
     until_stopped: bool = False  # `seconds` then only paces the splits
     batch_jobs: bool = True  # an older build has no positions, transactions or posts
     prunes: bool = True  # nor can it remove rows or columns
-    repeats_parts: bool = True  # committed parts are remembered only from level 4
     vault: Vault | None = None
 
 
@@ -98,7 +97,7 @@ class Workload:
         self._unread = self._table("unread", 1)
         # Written only by batch jobs.
         self._outputs = [self._table("output", 1), self._table("wide_output", 3, ["part"])] if load.batch_jobs else []
-        self._pruning = Pruning(client, self._namespace, self._versions, load.repeats_parts) if load.prunes else None
+        self._pruning = Pruning(client, self._namespace, self._versions) if load.prunes else None
         self._pruned = self._pruning.tables if self._pruning else []
         self._poster = Poster(client, [*self._busy, self._unhurried])
         self._large_job = ByLibrary(client)

@@ -15,13 +15,13 @@ from history_check.load.versions import VersionReader
 
 
 class Pruning:
-    def __init__(self, client: Client, namespace: str, versions: VersionReader, repeats_parts: bool) -> None:
+    def __init__(self, client: Client, namespace: str, versions: VersionReader) -> None:
         self._client = client
         self.tables = [
             Table(f"{namespace}.pruned", 1, schemas=[marked.SCHEMA]),
             Table(f"{namespace}.wide_pruned", 3, ["tag"], schemas=[marked.SCHEMA]),
         ]
-        subjects = (Subject(client, table, repeats_parts) for table in self.tables)
+        subjects = (Subject(client, table) for table in self.tables)
         self._teams = [(each, Readers(each, versions), Keeper(each)) for each in subjects]
 
     def start(self, actors: Actors) -> None:

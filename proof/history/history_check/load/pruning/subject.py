@@ -14,7 +14,6 @@ from history_check.record import Json
 class Subject:
     client: Client
     table: Table
-    repeats_parts: bool
     streamed: set[int] = field(default_factory=set)
 
     def describe(self) -> Json:

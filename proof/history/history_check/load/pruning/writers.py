@@ -67,7 +67,7 @@ def transact(subject: Subject, name: str) -> None:
             )
         else:
             way, known = "part", subject.describe()["schemas"]
-            if random.random() < 0.3 or not subject.repeats_parts:
+            if random.random() < 0.3:
                 part = client.insist(subject.post("put_part", "parts", marked.encode(rows, known[-1]), "part")).get(
                     "part"
                 )

@@ -260,7 +260,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING), store).endpoint());
         endpoints.add(new DeleteApi(client, scans::count).endpoint());
-        endpoints.addAll(new TransactionsApi(client, threads.bulk(), env.level()::current).endpoints());
+        endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new NamespacesApi(client).endpoints());
         endpoints.addAll(new CatalogApi(

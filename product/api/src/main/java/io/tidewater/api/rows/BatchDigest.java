@@ -19,7 +19,7 @@ public record BatchDigest(long all, long firstRow, long lastRow) {
         return new BatchHasher(batch, true).hash(schema);
     }
 
-    /** Without the second hash, as a cluster stores them until it is at level 4. */
+    /** Without the second hash, as a cluster stored them before level 4. */
     public static BatchDigest beforeLevel4(Schema schema, byte[] batch) {
         return new BatchHasher(batch, false).hash(schema);
     }

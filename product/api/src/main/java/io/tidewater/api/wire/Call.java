@@ -67,7 +67,7 @@ public sealed interface Call<R extends Reply> {
      * Creates a table under an id that the caller draws, so that a repeat is told from a rival.
      *
      * @param rules those of the table that {@code schema} was taken from, for a table that is to be like it
-     * @param restoring for {@link TableRules#restoring}. It is passed over below level 4
+     * @param restoring for {@link TableRules#restoring}
      */
     @JsonTypeName("create_table")
     record CreateTable(
@@ -479,7 +479,7 @@ public sealed interface Call<R extends Reply> {
      * one of those names has been opened here or has been given a later state. Tokens are not taken over.
      *
      * @param stoppedTransactions the names of those that were stopped after a loss. A stopped stream has the highest epoch
-     * @param committed the batches of recent parts. They are passed over below level 4
+     * @param committed the batches of recent parts
      */
     @JsonTypeName("adopt_writers")
     record AdoptWriters(

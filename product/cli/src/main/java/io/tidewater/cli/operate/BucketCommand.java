@@ -76,7 +76,7 @@ public final class BucketCommand implements Group {
                 return Exit.DONE;
             }
             List<String> urls = store.use(terminal, (buckets, objects) -> {
-                if (await(ClusterFile.open(objects)).level() < Levels.LOWEST) {
+                if (await(ClusterFile.open(objects)).level() < Levels.FIRST) {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "upgrade the cluster's nodes first");
                 }
                 await(new AddedBucket(buckets.admit(url, objects.buckets().added())).addTo(objects));

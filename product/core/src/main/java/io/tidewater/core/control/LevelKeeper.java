@@ -4,7 +4,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.ClusterFile;
-import io.tidewater.core.format.Identity;
 import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
@@ -77,14 +76,11 @@ public final class LevelKeeper {
             looks = common == commonLevel ? looks + 1 : 0;
             commonLevel = common;
             return common > stored.level() && looks >= LOOKS_BEFORE_RAISING
-                    ? env.loop().resume(raise(stored, common)).thenAccept(this::learn)
+                    ? env.loop()
+                            .resume(stored.raiseWithIdentity(env.store(), common))
+                            .thenAccept(this::learn)
                     : Futures.done();
         });
-    }
-
-    /** The identity goes first, so that a copy of it never takes the cluster back below what its logs hold. */
-    private CompletableFuture<ClusterFile> raise(ClusterFile stored, int to) {
-        return Identity.raise(env.store(), to).thenCompose(_ -> stored.raise(env.store(), to));
     }
 
     private void learn(ClusterFile stored) {

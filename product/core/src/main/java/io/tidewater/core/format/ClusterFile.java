@@ -69,6 +69,11 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
         return store.upload(Keys.CLUSTER, Envelope.CLUSTER.write(raised)).thenApply(_ -> raised);
     }
 
+    /** The same for a rise. The identity goes first, so that a copy of it never takes the cluster back below what its logs hold. */
+    public CompletableFuture<ClusterFile> raiseWithIdentity(ObjectStore store, int to) {
+        return Identity.raise(store, to).thenCompose(_ -> raise(store, to));
+    }
+
     /** Tells the store how keys are spread over buckets. The added buckets' records are in {@code folder}. */
     public CompletableFuture<ClusterFile> arrange(ObjectStore store, String folder) {
         store.buckets().stripeBy(new ShardStriping(childrenApart));

@@ -73,7 +73,7 @@ public enum Envelope {
                 throw new IllegalStateException(
                         "a " + noun() + " object needs level " + needed + ", and the cluster is at " + level);
             }
-            return wrap(scratch, Math.max(needed, Math.min(level, Levels.LOWEST)));
+            return wrap(scratch, Math.max(needed, Math.min(level, Levels.FIRST)));
         });
     }
 
@@ -82,7 +82,7 @@ public enum Envelope {
      * not know is refused, since passing over it could lose rows. Only formats 1 and 2 have fields that have been dropped.
      */
     public <T> T read(String key, byte[] stored, Class<T> type) {
-        return read(key, stored, type, versionAt(ByteBuffer.wrap(stored)) >= Levels.LOWEST);
+        return read(key, stored, type, versionAt(ByteBuffer.wrap(stored)) >= Levels.FIRST);
     }
 
     /** The same for a type that has only some of the object's fields. */
@@ -135,7 +135,7 @@ public enum Envelope {
         }
         return Scratch.using(scratch -> {
             scratch.writeBytes(payload);
-            return wrap(scratch, Levels.LOWEST);
+            return wrap(scratch, Levels.FIRST);
         });
     }
 
@@ -148,7 +148,7 @@ public enum Envelope {
 
     /** Such a payload is not compressed if its two lengths are equal. */
     private boolean mayBePlain(int version) {
-        return this == LOG && version >= Levels.LOWEST;
+        return this == LOG && version >= Levels.FIRST;
     }
 
     private static byte[] compressIfItPays(Scratch payload) {
@@ -167,7 +167,7 @@ public enum Envelope {
         out.position(start + HEADER_BYTES);
         payload.run();
         int length = out.position() - start - HEADER_BYTES;
-        out.position(seal(out.array(), out.arrayOffset() + start, length, length, Levels.LOWEST) - out.arrayOffset());
+        out.position(seal(out.array(), out.arrayOffset() + start, length, length, Levels.FIRST) - out.arrayOffset());
     }
 
     /** Fills in the header and the checksum, and gives where the envelope ends. */

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 
 /**
  * The level that added a stored record, or a field of one. Such a field must be null until the cluster has reached that level,
- * so it cannot be part of a record that is stored as an array. What {@link Levels#LOWEST} has needs no mark.
+ * so it cannot be part of a record that is stored as an array. What {@link Levels#FIRST} has needs no mark.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.RECORD_COMPONENT})

@@ -86,7 +86,7 @@ public final class Node {
         this.settings = settings;
         this.env = env;
         this.inbox = new Inbox(env.loop());
-        this.checker = new RowChecker(env.decoder(), env.level()::current);
+        this.checker = new RowChecker(env.decoder());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.capacity = new Capacity(env.cores());

@@ -21,19 +21,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a cluster from format 1 or 2, whose nodes cannot run beside later ones, to {@link Levels#LOWEST}. Any number of starting
- * nodes may do so at once, and each step can be repeated.
+ * Raises a cluster that release 0.3 or an earlier one has left to {@link Levels#LOWEST}, so that this node can serve it. Nodes
+ * of those releases cannot run beside this one. Any number of starting nodes may upgrade at once, and each step can be repeated.
+ * Formats 1 and 2 need all four steps. Format 3 needs only the first and the last, since its nodes stop by themselves when they
+ * meet a higher level.
  *
  * <ol>
  *   <li>Refuse while an old node's heartbeat moves. That only saves the operator an outage.
  *   <li>Store {@code cluster} in the new format, at its old level. From here no old node starts, and there is no going back.
- *   <li>End every shard's log with a claim that old nodes cannot read, which stops one that was only paused.
- *   <li>Replace the old heartbeats by marks, and raise the level.
+ *   <li>End every shard's log with a claim that old nodes cannot read, which stops one that was only paused. Then replace the old
+ *       heartbeats by marks.
+ *   <li>Raise the level.
  * </ol>
  */
 final class Upgrade {
@@ -66,13 +70,16 @@ final class Upgrade {
             if (cluster.level() >= Levels.LOWEST) {
                 return Futures.completed(cluster);
             }
-            if (Envelope.versionAt(ByteBuffer.wrap(stored)) >= Levels.LOWEST) {
+            if (cluster.level() < Levels.FIRST && Envelope.versionAt(ByteBuffer.wrap(stored)) >= Levels.FIRST) {
                 return finish(cluster);
             }
             if (!oldNodesHaveStopped) {
                 return refuseRunningOldNodes().thenCompose(_ -> resume(true));
             }
-            LOG.info("upgrading the cluster to format {}, which earlier releases refuse", Levels.LOWEST);
+            LOG.info("upgrading the cluster to format {}, which releases before 0.4 refuse", Levels.LOWEST);
+            if (cluster.level() >= Levels.FIRST) {
+                return raiseLevel();
+            }
             return SpareRecords.copy(cluster, store)
                     .thenCompose(_ -> cluster.raise(store, cluster.level()))
                     .thenCompose(this::finish);
@@ -81,29 +88,34 @@ final class Upgrade {
 
     private CompletableFuture<ClusterFile> finish(ClusterFile cluster) {
         var highWater = new HighWaterMarks(store);
-        return oldHeartbeats()
+        return oldHeartbeats(Keys::isOldHeartbeat)
                 .thenCompose(old -> Futures.all(old.values().stream()
                                 .map(beat -> highWater.keep(beat.status().restore()))
                                 .toList())
                         .thenComposeAsync(
                                 _ -> new UpgradeFences(env, settings, cluster.roots(), highWater).build(old.values()),
                                 env.loop()))
-                .thenCompose(_ -> oldHeartbeatKeys())
+                .thenCompose(_ -> heartbeatKeys(Keys::isOldHeartbeat))
                 .thenCompose(store::delete)
-                .thenCompose(_ -> ClusterFile.fetch(store))
-                .thenCompose(
-                        now -> now.level() >= Levels.LOWEST ? Futures.completed(now) : now.raise(store, Levels.LOWEST));
+                .thenCompose(_ -> raiseLevel());
+    }
+
+    private CompletableFuture<ClusterFile> raiseLevel() {
+        return ClusterFile.fetch(store)
+                .thenCompose(now -> now.level() >= Levels.LOWEST
+                        ? Futures.completed(now)
+                        : now.raiseWithIdentity(store, Levels.LOWEST));
     }
 
     /** A node that stopped in good order left no heartbeat. A killed one's does not move. */
     private CompletableFuture<Void> refuseRunningOldNodes() {
-        return oldHeartbeats()
+        return oldHeartbeats(_ -> true)
                 .thenCompose(before -> before.values().stream()
                         .map(this::paceOf)
                         .max(Comparator.naturalOrder())
                         .map(pace -> env.loop()
                                 .sleep(pace.multipliedBy(PACES_WATCHED))
-                                .thenCompose(_ -> oldHeartbeats())
+                                .thenCompose(_ -> oldHeartbeats(_ -> true))
                                 .thenAccept(after -> refuseThoseThatMoved(before, after)))
                         .orElseGet(Futures::done));
     }
@@ -129,26 +141,26 @@ final class Upgrade {
         }
     }
 
-    /** Every bucket's copies, by key. Like a node, it passes over a damaged one. */
-    private CompletableFuture<Map<String, Heartbeat>> oldHeartbeats() {
+    /** Every bucket's copies of old nodes' heartbeats, by key. Like a node, it passes over a damaged one. */
+    private CompletableFuture<Map<String, Heartbeat>> oldHeartbeats(Predicate<String> wanted) {
         var found = new ConcurrentSkipListMap<String, Heartbeat>();
-        return oldHeartbeatKeys()
+        return heartbeatKeys(wanted)
                 .thenCompose(keys -> Futures.all(keys.stream()
                         .map(key -> store.find(key)
                                 .thenAccept(stored -> stored.filter(bytes -> !Envelope.isDamaged(bytes))
-                                        .ifPresent(bytes -> found.put(key, Heartbeat.decode(key, bytes)))))
+                                        .map(bytes -> Heartbeat.decode(key, bytes))
+                                        .filter(beat -> beat.status().format() < Levels.LOWEST)
+                                        .ifPresent(beat -> found.put(key, beat))))
                         .toList()))
                 .thenApply(_ -> found);
     }
 
-    private CompletableFuture<List<String>> oldHeartbeatKeys() {
+    private CompletableFuture<List<String>> heartbeatKeys(Predicate<String> wanted) {
         return Futures.all(IntStream.range(0, store.buckets().first())
                         .mapToObj(bucket -> store.list(Keys.heartbeatsIn(bucket)))
                         .toList())
-                .thenApply(listings -> listings.stream()
-                        .flatMap(List::stream)
-                        .filter(Keys::isOldHeartbeat)
-                        .toList());
+                .thenApply(listings ->
+                        listings.stream().flatMap(List::stream).filter(wanted).toList());
     }
 
     private static ClusterFile explain(Throwable thrown) {

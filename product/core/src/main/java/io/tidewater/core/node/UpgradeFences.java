@@ -99,7 +99,7 @@ final class UpgradeFences {
                         ? Futures.completed(false)
                         : store.peek(log.getLast(), 0, Envelope.OVERHEAD_BYTES)
                                 .thenApply(found -> found.filter(
-                                                header -> Envelope.versionAt(ByteBuffer.wrap(header)) >= Levels.LOWEST)
+                                                header -> Envelope.versionAt(ByteBuffer.wrap(header)) >= Levels.FIRST)
                                         .isPresent()));
     }
 

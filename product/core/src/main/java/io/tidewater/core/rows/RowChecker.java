@@ -18,7 +18,6 @@ import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.KnownTablet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +38,8 @@ public final class RowChecker {
     private static final int MOST_BYTES_ON_LOOP = 64 << 10;
 
     private final RowDecoder decoder;
-    private final IntSupplier level;
 
-    public RowChecker(RowDecoder decoder, IntSupplier level) {
-        this.level = level;
+    public RowChecker(RowDecoder decoder) {
         this.decoder = decoder;
     }
 
@@ -123,8 +120,8 @@ public final class RowChecker {
             return List.of();
         }
         Schema schema = tableSchemas.get(checked.schemaId());
-        SavedDigest before = digestOf(schema, checked.batch(), 3);
-        SavedDigest after = digestOf(schema, checked.batch(), 4);
+        SavedDigest before = SavedDigest.of(BatchDigest.beforeLevel4(schema, checked.batch()));
+        SavedDigest after = SavedDigest.of(BatchDigest.of(schema, checked.batch()));
         SavedDigest across = ofStream && checked.rows() > 1
                 ? new SavedDigest(after.all(), before.firstRow(), after.lastRow())
                 : after;
@@ -133,10 +130,6 @@ public final class RowChecker {
                 .filter(digest -> !digest.equals(checked.digest()))
                 .map(checked::withDigest)
                 .toList();
-    }
-
-    private static SavedDigest digestOf(Schema schema, byte[] batch, int level) {
-        return SavedDigest.of(level < 4 ? BatchDigest.beforeLevel4(schema, batch) : BatchDigest.of(schema, batch));
     }
 
     private static boolean goesByNames(Call.Append call) {
@@ -231,7 +224,7 @@ public final class RowChecker {
                 call.cursor(),
                 rows,
                 batch,
-                rows == 0 ? null : digestOf(schema, batch, level.getAsInt()),
+                rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)),
                 call.kind() instanceof AppendKind.Commit,
                 null);
     }

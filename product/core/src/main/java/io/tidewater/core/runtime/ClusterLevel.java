@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The level that a node knows its cluster to have reached. It may lag, since writing at a lower level is always safe. Thread-safe. */
 public final class ClusterLevel {
     private final int newest;
-    private final AtomicInteger current = new AtomicInteger(Levels.LOWEST);
+    private final AtomicInteger current = new AtomicInteger(Levels.FIRST);
 
     /** @param newest the last level that the node's release knows */
     public ClusterLevel(int newest) {

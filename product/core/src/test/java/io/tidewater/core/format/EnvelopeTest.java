@@ -103,7 +103,7 @@ class EnvelopeTest {
 
         for (OldRecord value : values) {
             int needed = Integer.parseInt(value.name());
-            for (int level = Levels.LOWEST; level <= 5; level++) {
+            for (int level = Levels.FIRST; level <= 5; level++) {
                 int allowed = level;
                 if (level < needed) {
                     assertThatThrownBy(() -> Envelope.LOG.write(value, allowed))

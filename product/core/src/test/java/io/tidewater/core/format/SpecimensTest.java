@@ -50,7 +50,7 @@ class SpecimensTest {
     @ParameterizedTest
     @MethodSource("kinds")
     void eachIsReadAndWrittenAgainWithEveryValue(StoredKind kind) throws IOException {
-        for (int level = Levels.LOWEST; level <= FROZEN; level++) {
+        for (int level = Levels.FIRST; level <= FROZEN; level++) {
             byte[] stored = Files.readAllBytes(WriteSpecimens.fileOf(kind, level));
 
             Object read = kind.envelope().read(kind.name(), stored, kind.type());

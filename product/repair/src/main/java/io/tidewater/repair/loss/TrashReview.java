@@ -84,8 +84,8 @@ public final class TrashReview {
         return Keys.numberIn(key) <= nowMillis
                 && TrashKey.permittedBy(key).isEmpty()
                 && await(store.find(key))
-                        .filter(bytes -> !Envelope.isDamaged(bytes)
-                                && Envelope.versionAt(ByteBuffer.wrap(bytes)) < Levels.LOWEST)
+                        .filter(bytes ->
+                                !Envelope.isDamaged(bytes) && Envelope.versionAt(ByteBuffer.wrap(bytes)) < Levels.FIRST)
                         .isPresent();
     }
 

@@ -26,7 +26,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +54,9 @@ public final class TransactionsApi {
 
     private final ClientLogic client;
     private final Executor bulk;
-    private final IntSupplier level;
 
     /** {@code bulk} decodes rows. */
-    public TransactionsApi(ClientLogic client, Executor bulk, IntSupplier level) {
-        this.level = level;
+    public TransactionsApi(ClientLogic client, Executor bulk) {
         this.client = client;
         this.bulk = bulk;
     }
@@ -136,8 +133,7 @@ public final class TransactionsApi {
         Parameters given = exchange.parameters();
         TableDefinition current = client.describe(exchange);
         TableDefinition table = writer.view(current);
-        // A repeat may still come through a node of 0.3, which knows only the first reading.
-        List<Integer> readings = level.getAsInt() < 4 ? List.of(0) : readingsOf(current, table.schemaId());
+        List<Integer> readings = readingsOf(current, table.schemaId());
         Function<TableDefinition, TransactionWriter> holder =
                 in -> client.transactions(exchange).resume(in, given.path("name"), CommitHandle.parse(writer.right()));
         Function<Part, CompletableFuture<Long>> commit = part ->

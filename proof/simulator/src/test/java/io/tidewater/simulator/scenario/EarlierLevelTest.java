@@ -31,7 +31,8 @@ class EarlierLevelTest {
             assertThat(story.cluster.store().objects().entrySet())
                     .filteredOn(object -> object.getKey().matches(".*/(log|snapshots)/.*"))
                     .map(object -> Envelope.versionAt(ByteBuffer.wrap(object.getValue())))
-                    .containsOnly(Levels.LOWEST);
+                    .isNotEmpty()
+                    .allMatch(version -> version <= Levels.LOWEST);
         }
     }
 

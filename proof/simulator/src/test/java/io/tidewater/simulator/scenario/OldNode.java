@@ -4,16 +4,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.store.Bucket;
 import java.util.List;
 import java.util.Map;
 
-/** Stands for a node of format 1 or 2 by what it leaves in the store. The acceptance tests run real ones. */
+/** Stands for a node of format 1, 2 or 3 by what it leaves in the store. */
 final class OldNode {
     static final String ADDRESS = "old-node";
-    static final String HEARTBEAT = Keys.NODES + "b2xkLW5vZGU";
+
+    /** Where formats 1 and 2 keep its heartbeat. */
+    static final String EARLY_HEARTBEAT = Keys.NODES + "b2xkLW5vZGU";
 
     private final Story story;
     private final int format;
@@ -64,6 +67,8 @@ final class OldNode {
 
     private void beat() {
         heartbeat.withObject("status").put("beat", ++beats);
-        store.put(HEARTBEAT, Envelope.HEARTBEAT.write(heartbeat, format));
+        store.put(
+                format < Levels.FIRST ? EARLY_HEARTBEAT : Keys.heartbeat(ADDRESS),
+                Envelope.HEARTBEAT.write(heartbeat, format));
     }
 }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The step from formats 1 and 2, which stops every node once. */
+/** The step from formats 1 to 3, which stops every node once. */
 class UpgradeTest {
     @AutoClose
     private final Story story = Story.atLevel(Levels.LOWEST, Story.hasty().shards(12), 1);
@@ -51,7 +51,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void newNodesChangeNothingWhileAnOldOneRunsAndUpgradeOnceItHasStopped(int format) {
         var old = new OldNode(story, format);
         Map<String, byte[]> before = allButTheOldHeartbeat();
@@ -62,7 +62,11 @@ class UpgradeTest {
 
         story.until(this::isUpgraded);
         assertThat(story.rows()).isEqualTo(5);
-        assertThat(objects).doesNotContainKey(OldNode.HEARTBEAT);
+        assertThat(objects).doesNotContainKey(OldNode.EARLY_HEARTBEAT);
+        if (format == Levels.FIRST) {
+            // Like any dead node's, its heartbeat holds the next level back until it expires.
+            story.pass(300);
+        }
     }
 
     @Test
@@ -85,7 +89,7 @@ class UpgradeTest {
         story.until(this::isUpgraded);
 
         assertThat(logs()).hasSize(13).allSatisfy(log -> {
-            assertThat(versionOf(log.keyAt(log.position()))).isEqualTo(Levels.LOWEST);
+            assertThat(versionOf(log.keyAt(log.position()))).isEqualTo(Levels.FIRST);
             assertThat(log.claim().address()).isEqualTo("upgrade");
         });
         assertThat(story.rows()).isEqualTo(5);
@@ -102,7 +106,7 @@ class UpgradeTest {
         assertThat(isUpgraded()).isFalse();
         assertThat(objects.keySet().stream().filter(key -> key.endsWith(Keys.CLUSTER)))
                 .hasSize(2)
-                .allMatch(key -> versionOf(key) == Levels.LOWEST);
+                .allMatch(key -> versionOf(key) == Levels.FIRST);
 
         story.peersOf(first).forEach(Machine::start);
         old.beatFor(10);
@@ -169,7 +173,8 @@ class UpgradeTest {
 
     private Map<String, byte[]> allButTheOldHeartbeat() {
         var copy = new TreeMap<>(objects);
-        copy.remove(OldNode.HEARTBEAT);
+        copy.remove(OldNode.EARLY_HEARTBEAT);
+        copy.remove(Keys.heartbeat(OldNode.ADDRESS));
         return copy;
     }
 

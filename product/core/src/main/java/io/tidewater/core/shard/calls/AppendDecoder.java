@@ -37,7 +37,7 @@ final class AppendDecoder {
     AppendDecoder(ShardContext context, Lookup lookup, DecodeTurns turns, SchemaFeed schemas, Admission admission) {
         this.context = context;
         this.lookup = lookup;
-        this.checker = new RowChecker(context.env().decoder(), context.env().level()::current);
+        this.checker = new RowChecker(context.env().decoder());
         this.turns = turns;
         this.schemas = schemas;
         this.admission = admission;

@@ -110,8 +110,7 @@ public final class DeleteCalls {
     }
 
     private LogRecord.MakeCut cutAt(TabletRef tablet, String id) {
-        return new LogRecord.MakeCut(
-                tablet, id, context.env().level().current() >= 4 ? context.commitTimeMillis() : null);
+        return new LogRecord.MakeCut(tablet, id, context.commitTimeMillis());
     }
 
     private void place(Tablet home, SavedCut cut) {

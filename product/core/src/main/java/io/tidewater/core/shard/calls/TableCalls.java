@@ -37,7 +37,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Creating, describing, altering, dropping and listing tables. */
 public final class TableCalls {
@@ -100,21 +99,17 @@ public final class TableCalls {
 
     private TableRules rulesFor(Call.CreateTable call, TableDefinition plain) {
         TableRules given = call.rules() == null ? TableRules.NONE : call.rules().forNewTable(call.schema());
-        if (call.rules() != null && !call.rules().partitionings().isEmpty() && isAtLevel4()) {
+        if (call.rules() != null && !call.rules().partitionings().isEmpty()) {
             // The model's partition fields may have other names than the usual ones, which columns then have.
             given = given.withPartitionings(plain.partitionings());
         }
-        if (call.restoring() != null && isAtLevel4()) {
+        if (call.restoring() != null) {
             return given.withRestoring(call.restoring());
         }
         Retention.ByName usual = state.rulesOf(call.table().namespace()).retention();
         return given.retention() == null && usual != null && usual.fits(call.schema())
                 ? given.withRetention(usual.boundTo(call.schema()))
                 : given;
-    }
-
-    private boolean isAtLevel4() {
-        return context.env().level().current() >= 4;
     }
 
     /** A creation that meets a lost bucket is sent again, and by then the bucket is known to be silent. */
@@ -254,7 +249,6 @@ public final class TableCalls {
     }
 
     public CompletableFuture<Reply> drop(Call.DropTable call) {
-        requireLevelFor(call.restoring());
         return context.log()
                 .submit(new LogRecord.Drop(new TabletRef(call.table(), call.tableId(), 0), call.restoring()), Pace.NOW)
                 .thenCompose(outcome -> {
@@ -270,15 +264,7 @@ public final class TableCalls {
                 });
     }
 
-    /** Nodes learn of a new level one after another. */
-    private void requireLevelFor(@Nullable String restoring) {
-        if (restoring != null && !isAtLevel4()) {
-            throw new TidewaterException(ErrorCode.BUSY, "this node has not reached level 4");
-        }
-    }
-
     public CompletableFuture<Reply> install(Call.InstallTablet call) {
-        requireLevelFor(call.definition().rules().restoring());
         return context.log()
                 .commit(new LogRecord.Install(call.definition(), call.tablet(), call.firstSchemaId()), Pace.NOW)
                 .thenApply(_ -> reinstaller.afterInstall(call));

@@ -40,7 +40,7 @@ public final class WriterAdoption {
                         .flatMap(List::stream)
                         .map(SavedKey::adopted)
                         .toList(),
-                Stream.ofNullable(context.env().level().current() >= 4 ? call.committed() : null)
+                Stream.ofNullable(call.committed())
                         .flatMap(List::stream)
                         .map(each -> new LogRecord.AdoptedBatch(each.place(), each.hash()))
                         .toList());

@@ -146,9 +146,7 @@ public final class Stager {
                                                         listKey,
                                                         batch.rows(),
                                                         context.commitTimeMillis(),
-                                                        context.env().level().current() >= 4
-                                                                ? StagedBatch.StagedDigest.of(batch)
-                                                                : null);
+                                                        StagedBatch.StagedDigest.of(batch));
                                                 return context.log()
                                                         .submit(
                                                                 new LogRecord.Staged(
