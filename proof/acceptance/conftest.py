@@ -3,6 +3,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from tidewater._write._outbox import Outbox
 
 from frail import FrailCluster
 from harness import LAUNCHER, MINIO, DevCluster, MinioCluster
@@ -11,6 +12,11 @@ from harness import LAUNCHER, MINIO, DevCluster, MinioCluster
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--minio", action="store_true", help="use MinIO in the tests that take one store for a run")
     parser.addoption("--seed", type=int, default=1, help="what test_drawn_changes.py draws from")
+
+
+def pytest_sessionfinish() -> None:
+    """Many tests lose batches on purpose, which would fail pytest's own exit."""
+    Outbox.disown_all()
 
 
 @pytest.fixture(scope="session", autouse=True)

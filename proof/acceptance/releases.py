@@ -33,6 +33,10 @@ def release(commit: str) -> Path:
     return folder
 
 
+# Without these flags the Java client refuses to start on the JDK that builds it.
+SAFE_JVM = ["-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges"]
+
+
 def jdk_tool(name: str) -> Path:
     return Path(subprocess.check_output([ROOT / "scripts/find-jdk"], env=CLEAN_ENV, text=True).strip()) / "bin" / name
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S, wait_until
-from releases import jdk_tool
+from releases import SAFE_JVM, jdk_tool
 
 JOBS = Path(__file__).with_name("jobs")
 PYTHON, JAVA, PIPE = TABLES = ["load.python", "load.java", "load.pipe"]
@@ -30,7 +30,14 @@ class SteadyLoad:
             subprocess.run(list(map(str, create)), env=env, check=True)
         commands: dict[str, list[object]] = {
             PYTHON: [sys.executable, JOBS / "steady_job.py", PYTHON],
-            JAVA: [jdk_tool("java"), "-cp", checkout / "target/lib/client.jar", JOBS / "SteadyJob.java", JAVA],
+            JAVA: [
+                jdk_tool("java"),
+                *SAFE_JVM,
+                "-cp",
+                checkout / "target/lib/client.jar",
+                JOBS / "SteadyJob.java",
+                JAVA,
+            ],
             PIPE: [launcher, "append", PIPE, "-", "--format", "jsonl"],
         }
         self.jobs = {

@@ -21,7 +21,7 @@ import tidewater
 from frail import FrailCluster
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, ROOT, answers, wait_for_start, wait_until
 from ports import free_port
-from releases import jdk_tool
+from releases import SAFE_JVM, jdk_tool
 
 NGINX = Path(sys.prefix) / "sbin/nginx"
 
@@ -95,6 +95,7 @@ def test_both_clients_write_checkpoint_and_read_while_each_node_is_killed(balanc
         streams = [running.enter_context(client.stream(ours, f"job-{number}")) for number in range(8)]
         job = [
             jdk_tool("java"),
+            *SAFE_JVM,
             "-cp",
             ROOT / "target/lib/tidewater.jar",
             ROOT / "proof/acceptance/jobs/AppendIds.java",

@@ -10,6 +10,7 @@ from urllib.request import urlopen
 import pytest
 
 import tidewater
+from tidewater._write._outbox import Outbox
 
 LAUNCHER = Path(__file__).parents[2] / "tidewater"
 
@@ -17,6 +18,11 @@ LAUNCHER = Path(__file__).parents[2] / "tidewater"
 def known(reason: str) -> pytest.MarkDecorator:
     """Marks the test of a fault that is still open. It calls `pytest.fail` for that fault, and no `assert` may fail."""
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+def pytest_sessionfinish() -> None:
+    """Many tests lose batches on purpose, which would fail pytest's own exit."""
+    Outbox.disown_all()
 
 
 @dataclass

@@ -197,14 +197,6 @@ def test_the_client_is_first_imported_after_the_main_thread_has_ended(
     assert sorted(tw.scan(table).to_arrow()["id"].to_pylist()) == [0, 1, 2]
 
 
-def test_a_failure_that_the_job_has_handled_is_its_own_affair(table: str, tmp_path: Path) -> None:
-    script = "stream = write(); stream.flush(); write(); print(stream.append([{'id': 9}]).exception().code)"
-
-    done = run(script, tmp_path, table)
-
-    assert (done.returncode, done.stdout) == (0, "stream_fenced\n")
-
-
 def ids_of(receipt: tidewater.Receipt) -> list[int]:
     return list(receipt.to_arrow()["id"].to_pylist())
 

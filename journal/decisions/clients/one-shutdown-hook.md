@@ -32,3 +32,5 @@ after the hook had looked. A writer now stays listed until its stages have run.
 copy of the client say its own loss. A user's hook can no longer outwait an outage for longer than `connectTimeout`.
 
 **Tests.** `ClosedLoaderTest.twoCopiesOfTheClientDoNotHoldEachOtherUp`, `ShutdownHooksTest`, `ThrowingHooksTest`, `UnreportedLossesTest`.
+
+**Later.** [Only settling a loss lets a job exit with 0](only-settling-excuses-a-loss.md) replaced the rule for what counts as reported, and the handlers for uncaught exceptions.

@@ -2,8 +2,7 @@
 
 from collections.abc import Mapping
 from enum import StrEnum
-from sys import is_finalizing
-from typing import Any, Protocol, Self
+from typing import Any, Self
 
 
 class ErrorCode(StrEnum):
@@ -46,45 +45,20 @@ class ErrorCode(StrEnum):
         return self.needs_owner or self is ErrorCode.BUSY
 
 
-class _Watcher(Protocol):
-    def note_look(self, error: "TidewaterError") -> None: ...
-
-    def judge(self, error: "TidewaterError") -> None: ...
-
-
 class TidewaterError(Exception):
     """A failure with a stable code and a sentence that names the cause."""
-
-    _watcher: _Watcher | None = None
-    # Kept here, since the names of modules are gone by then.
-    _python_is_gone = staticmethod(is_finalizing)
 
     def __init__(self, code: ErrorCode, message: str) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
 
-    def __getattribute__(self, name: str) -> Any:
-        if name in ("code", "message", "args") and self._watcher is not None and not self._python_is_gone():
-            self._watcher.note_look(self)
-        return super().__getattribute__(name)
-
-    def __del__(self) -> None:
-        if self._watcher is not None and not self._python_is_gone():
-            self._watcher.judge(self)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), self.args, {name: value for name, value in vars(self).items() if name != "_watcher"}
-
-    def __repr__(self) -> str:
-        return f"{type(self).__name__}{self.args!r}"
-
     def __str__(self) -> str:
         return f"{self.message} ({self.code})"
 
     def _again(self) -> "TidewaterError":
-        """A copy to raise, which does not count as a look at this one."""
-        return TidewaterError(vars(self)["code"], vars(self)["message"])
+        """A copy to raise, so that each thread has its own traceback."""
+        return TidewaterError(self.code, self.message)
 
     @classmethod
     def from_reply(cls, reply: Mapping[str, Any]) -> Self:

@@ -40,15 +40,13 @@ def _closed() -> TidewaterError:
 
 
 def _cut_off(outbox: Outbox) -> TidewaterError:
-    why = outbox.loss("a callback went on appending while the client closed")
-    return outbox.shown(TidewaterError(ErrorCode.UNAVAILABLE, why))
+    return TidewaterError(ErrorCode.UNAVAILABLE, outbox.loss("a callback went on appending while the client closed"))
 
 
 def _all_of(failures: dict[Outbox, TidewaterError]) -> TidewaterError:
-    """Each of them now counts as heard, so each is named. The code is the first one's."""
+    """One error that names each stream. The code is the first one's."""
     lines = [outbox.loss(str(failure)) for outbox, failure in failures.items()]
-    first = next(iter(failures))
-    return first.shown(TidewaterError(failures[first].code, "\n".join(lines)))
+    return TidewaterError(next(iter(failures.values())).code, "\n".join(lines))
 
 
 class _Loop(asyncio.SelectorEventLoop):
@@ -236,7 +234,8 @@ class Session:
             raise next(iter(failures.values()))
 
     def _unsettled(self) -> list[Outbox]:
-        return [outbox for outbox in Outbox.unsettled() if outbox.loop is self]
+        """Leaves out those whose loss has been raised already."""
+        return [each for each in Outbox.unsettled() if each.loop is self and not (each.lost_by and each.raised)]
 
     def _fed_by_callbacks(self, failed: Container[Outbox]) -> list[Outbox]:
         """A callback cannot wait for what it appends, as another thread can."""
@@ -247,6 +246,8 @@ class Session:
         for outbox in outboxes:
             try:
                 outbox.flush(self.patience)
+                if outbox.lost_by is not None:
+                    failures[outbox] = outbox.report()
             except TidewaterError as failure:
                 failures[outbox] = failure
         self.await_callbacks(self.patience)

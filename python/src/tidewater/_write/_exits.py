@@ -1,4 +1,4 @@
-"""Keeps a process from ending well while rows that it appended are not stored."""
+"""Waits for open streams when the process ends, and makes it exit with status 1 if a loss is not settled."""
 
 import atexit
 import functools
@@ -24,7 +24,7 @@ _from_callbacks: list[Outbox] = []
 
 
 def in_pool_worker() -> bool:
-    """A pool kills its workers when it is done, or ignores their exit status, so a failure at exit would go unheard."""
+    """A pool kills its workers when it is done, or ignores their exit status, so a failure at exit would be missed."""
     if (spark := if_imported("pyspark")) and spark.TaskContext.get() is not None:
         return True
     multiprocessing = if_imported("multiprocessing")
@@ -60,7 +60,8 @@ def _wrap_sudden_ends() -> None:
 def _exit_once_stored(status: int) -> NoReturn:
     # Only the low byte is kept, so the 256 of a failed `os.system` ends well too.
     if operator.index(status) % 256 == 0:
-        _store_or_fail()
+        _begin_ending()
+        _fail_if_lost()
     _exit(status)
 
 
@@ -69,7 +70,8 @@ def _once_stored(execute: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
 
     @functools.wraps(execute)
     def flush_and_execute(*arguments: object, **named: object) -> NoReturn:
-        _flush_or_fail()
+        _flush()
+        _fail_if_lost()
         execute(*arguments, **named)
 
     return flush_and_execute
@@ -81,18 +83,16 @@ def _watch_finalizers() -> None:
 
     def note(unraisable: "sys.UnraisableHookArgs") -> None:
         for error in errors_in(unraisable.exc_value, besides=sys.exception()):
-            if isinstance(error, TidewaterError):
-                Outbox.only_logged(error)
             Outbox.fail_if_refusal(error)
         usual(unraisable)
 
     sys.unraisablehook = note
 
 
-def _store_or_fail() -> None:
+def _begin_ending() -> None:
     global _ending, _flushing
     _flushing = _ending = True
-    _flush_or_fail()
+    _flush()
 
 
 def note_append_in_callback(outbox: Outbox) -> None:
@@ -103,17 +103,14 @@ def note_append_in_callback(outbox: Outbox) -> None:
             _fail_for_callback()
 
 
-def _flush_or_fail() -> None:
+def _flush() -> None:
     global _flushing
     _flushing = True
-    Outbox.recall_from_workers()
-    _flush_once_or_fail(Outbox.unsettled())
+    _flush_once()
     began = time.monotonic()
     while _from_callbacks and time.monotonic() - began < _from_callbacks[0].loop.patience:
         _from_callbacks.clear()
-        _flush_once_or_fail(Outbox.unsettled())
-    # A callback's append may have been refused meanwhile.
-    _flush_once_or_fail([outbox for outbox in Outbox.unsettled() if outbox.has_failed])
+        _flush_once()
     _flushing = False
     if _from_callbacks:
         _fail_for_callback()
@@ -123,20 +120,22 @@ def _fail_for_callback() -> NoReturn:
     fail(_from_callbacks[0].loss("a callback went on appending at the exit"))
 
 
-def _flush_once_or_fail(outboxes: list[Outbox]) -> None:
-    failures = []
-    patient = True
-    for outbox in outboxes:
+def _flush_once() -> None:
+    for outbox in Outbox.unsettled():
         try:
-            outbox.flush(patience := outbox.loop.patience if patient else 0)
-            outbox.loop.await_callbacks(patience)
+            # The outbox keeps its failure.
+            with suppress(TidewaterError):
+                outbox.flush(outbox.loop.patience)
+            outbox.loop.await_callbacks(outbox.loop.patience)
         except BaseException as failure:
             # A signal handler may raise anything, and Python would print that and keep the exit status.
-            patient &= isinstance(failure, TidewaterError)
-            why = str(failure) if isinstance(failure, TidewaterError | RuntimeError) else "interrupted"
-            failures.append(outbox.loss(why))
-    if failures:
-        fail(*failures)
+            why = str(failure) if isinstance(failure, RuntimeError) else "interrupted"
+            fail(*(each.loss(str(each.lost_by or why)) for each in Outbox.unsettled() or [outbox]))
+
+
+def _fail_if_lost() -> None:
+    if losses := [outbox.loss(str(cause)) for outbox in Outbox.unsettled() if (cause := outbox.lost_by)]:
+        fail(*losses, "a job that has dealt with such a loss calls the stream's abandon(), and may then exit with 0")
 
 
 def fail(*reasons: str) -> NoReturn:
@@ -150,14 +149,23 @@ def fail(*reasons: str) -> NoReturn:
 
 class _ExitHandler:
     def __call__(self) -> None:
-        """It runs once every thread but the daemons has ended. Ctrl-C must work while the cluster is down."""
-        if not isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) or hasattr(sys, "ps1"):
-            _store_or_fail()
+        """It runs once every thread but the daemons has ended."""
+        if not _ends_by_ctrl_c():
+            _begin_ending()
 
     def __del__(self) -> None:
-        """If another exit handler imported the client, Python drops this one uncalled, while threads still run."""
-        if Outbox.unsettled():
-            self()
+        """Python drops its exit handlers once all have run, so failing here cuts none short and misses no loss.
+
+        If another exit handler imported the client, this one was never called. Threads still run at this point.
+        """
+        if Outbox.unsettled() and not _ends_by_ctrl_c():
+            _begin_ending()
+            _fail_if_lost()
+
+
+def _ends_by_ctrl_c() -> bool:
+    """Ctrl-C must work while the cluster is down, and has its own exit status."""
+    return isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and not hasattr(sys, "ps1")
 
 
 def _import_thread_pools() -> None:

@@ -1,6 +1,12 @@
-"""The batches that a stream has taken from a job and not yet answered for."""
+"""The batches that a stream has taken from a job and not yet answered for.
+
+A batch is *lost* if it fails, or if the stream refuses it because it has failed or is closed. The job *settles* a loss
+by calling `abandon`, or by opening the stream again and reading its cursor. Otherwise the process exits with status 1,
+whoever has caught the error.
+"""
 
 import asyncio
+import itertools
 import sys
 from collections import deque
 from collections.abc import Callable, Container
@@ -9,22 +15,18 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from queue import Empty, SimpleQueue
-from threading import get_ident, main_thread
 from traceback import walk_tb
-from typing import Any, ClassVar, Protocol
-from weakref import WeakKeyDictionary, ref
+from typing import ClassVar, Protocol
 
 from .._errors import ErrorCode, TidewaterError, errors_in
 from .._net._timing import together
 from .._values._batches import Batch
 from ._pipeline import Pipeline
-from ._workers import RaisedInWorkers, in_worker, judge_living_errors, namesakes_of
 
 # What a batch holds besides its rows, so that the buffer also bounds a flood of tiny ones.
 _BATCH_OVERHEAD_BYTES = 2048
 
-# A future that is done already runs a new callback on the caller's thread.
-_threads_in_callbacks: list[int] = []
+_opened = itertools.count()
 
 
 class Loop(Protocol):
@@ -70,11 +72,8 @@ class Outbox:
     So a batch is taken in a single step, from which every count follows, and no lock is ever held.
     """
 
-    # A place is here until its batch's callbacks have run, and an outbox until the job has heard of its failure.
+    # A place is here until its batch's callbacks have run, and an outbox for as long as it may have an unsettled loss.
     _owed: ClassVar[dict[object, "Outbox"]] = {}
-    _told_by: ClassVar[WeakKeyDictionary[TidewaterError, ref["Outbox"]]] = WeakKeyDictionary()
-    # Those whose failure has been raised only in threads and tasks.
-    _in_workers: ClassVar[dict["Outbox", RaisedInWorkers]] = {}
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
@@ -85,40 +84,46 @@ class Outbox:
         self._pipeline = pipeline
         self._buffer_bytes = buffer_bytes
         # Only the loop moves the first two. The last is a hint, from which the chain's end is near.
-        self._sent = self._settled = self._recent = _Place(0, pipeline.opened["next_offset"], 0)
-        self._stored_offset, self._stored_batches = self._settled.offset, 0
+        self._sent = self._answered = self._recent = _Place(0, pipeline.opened["next_offset"], 0)
+        self._stored_offset, self._stored_batches = self._answered.offset, 0
         self._waiters: deque[SimpleQueue[None] | asyncio.Queue[None]] = deque()
-        # Its batch counts as settled a moment before it is done.
+        # Its batch counts as answered a moment before it is done.
         self._completing: Future[int] | None = None
         self._failure: TidewaterError | None = None
-        self._told = self._interrupted = self._abandoned = False
-        # Its failure is that of an append after the client had closed, which lost no batch.
-        self._only_refused = False
-        self._copies: list[asyncio.Future[Any]] = []
-        self._namesakes = namesakes_of(self.name)
-        self._number = self._namesakes.opened = self._namesakes.opened + 1
-        for earlier in Outbox.unsettled():
-            if earlier._interrupted and earlier.name == self.name:
-                earlier.told()
+        self._stream, self._number = (pipeline.table.id, pipeline.opened["name"]), next(_opened)
+        # The job has settled this many batches, whatever becomes of them.
+        self._settled_batches = 0
+        # Why rows were refused, if any were since the job last settled.
+        self._refusal: TidewaterError | None = None
+        self._abandoned = False
+        # The loss has been raised, so reads and the client's `close` do not raise it again.
+        self.raised = False
 
     @classmethod
     def unsettled(cls) -> list["Outbox"]:
-        """Those that may have a batch or its callbacks under way, or a failure that the job has not been told of."""
-        return [outbox for outbox in dict.fromkeys(cls._owed.copy().values()) if not outbox._is_known()]
+        """Those that may have a batch or its callbacks under way, or a loss that the job has not settled."""
+        return [outbox for outbox in dict.fromkeys(cls._owed.copy().values()) if outbox._is_unsettled()]
+
+    def _is_unsettled(self) -> bool:
+        answered_for = self._last().batches <= self._settled_batches or self._failure is not None
+        return self.lost_by is not None or not answered_for
+
+    @property
+    def lost_by(self) -> TidewaterError | None:
+        """Why rows were lost, until the job settles that."""
+        if self._abandoned:
+            return None
+        if self._failure is not None and self._last().batches > max(self._settled_batches, self._stored_batches):
+            return self._failure
+        return self._refusal
 
     @classmethod
     def disown_all(cls) -> None:
         cls._owed.clear()
-        cls._in_workers.clear()
-        _threads_in_callbacks.clear()
 
     @property
     def next_offset(self) -> int:
         return self._last().offset
-
-    @property
-    def has_failed(self) -> bool:
-        return self._failure is not None
 
     def loss(self, why: str) -> str:
         cursor = "" if self.cursor is None else f" and cursor {self.cursor!r}"
@@ -133,9 +138,17 @@ class Outbox:
         return place
 
     def check_open(self) -> None:
-        self._raise_failure()
-        if self.closed:
-            raise TidewaterError(ErrorCode.BAD_REQUEST, "the stream is closed")
+        """Refuses rows if the stream has ended."""
+        if (end := self._failure or (_closed() if self.closed else None)) is not None:
+            self._refuse(end)
+            raise self._raising(end)
+
+    def _refuse(self, cause: TidewaterError) -> None:
+        """Notes that the job has handed over rows which the stream will never send."""
+        if not self._abandoned:
+            self._refusal, self.raised = cause, False
+            self.fed_by_callbacks |= self.loop.in_callback()
+            Outbox._owed[self] = self
 
     def attempt(self, append: Callable[[], Future[int]]) -> Future[int]:
         """This frame in an error's traceback says that rows were refused, and whose."""
@@ -143,17 +156,17 @@ class Outbox:
 
     @classmethod
     def fail_if_refusal(cls, logged: BaseException) -> None:
-        """Nobody has heard of this error. If an append raised it, the stream has lost those rows."""
+        """Python only logs this error. If an append raised it, for a bad row or any reason, those rows are lost."""
         for frame, _ in walk_tb(logged.__traceback__):
             if frame.f_code is cls.attempt.__code__ and (outbox := frame.f_locals.get("self")) is not None:
                 code = logged.code if isinstance(logged, TidewaterError) else ErrorCode.BAD_REQUEST
                 why = logged.message if isinstance(logged, TidewaterError) else repr(logged)
                 outbox.fed_by_callbacks = True
-                outbox.fail(TidewaterError(code, f"an append was refused, and Python only logged it: {why}"))
+                outbox.cut_short(TidewaterError(code, f"an append was refused, and Python only logged it: {why}"))
 
     def put(self, batch: Batch, cursor: str | None) -> Future[int]:
         acknowledged = _Acknowledgement(self)
-        self._wait_for(lambda: self._last().size - self._settled.size < self._buffer_bytes or bool(self._failure))
+        self._wait_for(lambda: self._last().size - self._answered.size < self._buffer_bytes or bool(self._failure))
         self.check_open()
         if self.loop.in_callback():
             self.fed_by_callbacks = True
@@ -178,30 +191,28 @@ class Outbox:
         try:
             self.loop.post(self._send)
         except TidewaterError as stopped:
-            self._only_refused |= self._failure is None
-            self._failure = self._failure or stopped
+            self._fail(stopped)
             self._raise_failure()
 
     def _send(self) -> None:
         while (place := self._sent.following) is not None and place.unsent is not None:
             batch, cursor, future = place.unsent
             self._sent, place.unsent = place, None
-            self._pipeline.submit(batch, cursor, partial(self._settle, place, cursor, future))
+            self._pipeline.submit(batch, cursor, partial(self._answer, place, cursor, future))
 
-    def _settle(self, place: _Place, cursor: str | None, future: Future[int], outcome: int | TidewaterError) -> None:
+    def _answer(self, place: _Place, cursor: str | None, future: Future[int], outcome: int | TidewaterError) -> None:
         if isinstance(outcome, TidewaterError):
-            self.fail(outcome)
+            self._fail(outcome)
         else:
             self._stored_offset, self._stored_batches = outcome, place.batches
             self.cursor = self.cursor if cursor is None else cursor
         self._completing = future
-        if place.batches > self._settled.batches:
-            self._settled = place
+        if place.batches > self._answered.batches:
+            self._answered = place
         for _ in range(len(self._waiters)):
             self._waiters.popleft().put_nowait(None)
         try:
             if isinstance(outcome, TidewaterError):
-                # Each has its own, whose traceback tells where it went.
                 future.set_exception(outcome._again())
             else:
                 future.set_result(outcome)
@@ -212,120 +223,73 @@ class Outbox:
     def flush(self, patience: float | None = None) -> int:
         """Waits for the batches so far. With `patience`, it gives up once none has been acknowledged for that long."""
         last = self._last()
-        while (settled := self._settled).batches < last.batches:
-            if not self._wait_for(lambda: self._settled is not settled, patience):
+        while (answered := self._answered).batches < last.batches:
+            if not self._wait_for(lambda: self._answered is not answered, patience):
                 self._stop(f"no batch of {self.name} was acknowledged for {patience:g} s")
                 break
         self._raise_failure()
         if (future := self._completing) is not None and not future.done():
             self.loop.check_may_wait()
-            # It may be a later batch's, whose failure this does not tell the job.
+            # It may be a later batch's, whose failure this must not raise.
             Future.exception(future)
         return last.offset
 
     def mark(self) -> int | None:
         """How many batches have been taken so far, or None if the stream has lost rows already."""
-        return None if self._failure is not None else self._last().batches
+        return None if self.lost_by is not None else self._last().batches
 
     async def has_lost(self, mark: int | None) -> bool:
-        """Waits on the loop for the batches up to a mark. Those that the job gives up meanwhile are not lost."""
+        """Waits on the loop for the batches up to a mark. Those that the job settles meanwhile are not lost."""
         # A signal may have come between taking a batch and telling the loop.
         self._send()
-        while mark is not None and self._settled.batches < mark:
+        while mark is not None and self._answered.batches < mark:
             self._waiters.append(waiter := asyncio.Queue[None]())
             await waiter.get()
-        return (mark is None or self._stored_batches < mark) and not self._abandoned
+        return (mark is None or self._stored_batches < mark) and self.lost_by is not None
 
     def report(self) -> TidewaterError:
-        """The failure, for a call that is not the stream's own to raise."""
-        assert self._failure is not None
-        return self.shown(TidewaterError(self._failure.code, self.loss(self._failure.message)))
+        """The loss, for a call that is not the stream's own to raise."""
+        cause = self.lost_by or self._failure or _closed()
+        return self._raising(TidewaterError(cause.code, self.loss(cause.message)))
 
-    def fail(self, cause: TidewaterError) -> None:
-        """Takes no more batches, and sees to it that the job hears why."""
-        self._failure = self._failure or cause
-        if not self._told:
+    def _fail(self, cause: TidewaterError) -> None:
+        if self._failure is None:
+            self._failure, self.raised = cause, False
+        if self.lost_by is not None:
             Outbox._owed[self] = self
+
+    def cut_short(self, cause: TidewaterError) -> None:
+        """Takes no more batches, because rows that should come before them were not taken."""
+        self._refuse(cause)
+        self._fail(cause)
 
     def abandon(self) -> None:
         self._abandoned = True
         self._stop("the stream was abandoned before the batch was acknowledged")
-        Outbox._in_workers.pop(self, None)
-        self.told()
-
-    def interrupt(self) -> None:
-        """Ctrl-C says nothing of rows. A job that catches it must hear of any that it cost, or open the stream anew."""
-        self._interrupted = True
-        self._stop("the stream was interrupted before the batch was acknowledged")
-
-    def told(self) -> None:
-        """The job knows that batches have failed, and what it does then is its own affair."""
-        self._told = True
         Outbox._owed.pop(self, None)
 
-    def shown(self, error: TidewaterError) -> TidewaterError:
-        """The failure is about to be raised as `error`. If that is in an exit handler, Python may only log it."""
-        if get_ident() in _threads_in_callbacks:
-            return error
-        if in_worker():
-            self._watch(error)
-        elif main_thread().is_alive():
-            Outbox._in_workers.pop(self, None)
-        if self._told:
-            Outbox._told_by.pop(error, None)
-        elif get_ident() != main_thread().ident or main_thread().is_alive():
-            self.told()
-            Outbox._told_by[error] = ref(self)
-        return error
+    def interrupt(self) -> None:
+        """Stops for Ctrl-C. A job that catches it must still settle the batches that it cost."""
+        self._stop("the stream was interrupted before the batch was acknowledged")
 
-    def _watch(self, error: TidewaterError) -> None:
-        for outbox, earlier in Outbox._in_workers.copy().items():
-            if outbox is not self and earlier.is_heard():
-                Outbox._in_workers.pop(outbox, None)
-        if not self._told and not self._only_refused:
-            Outbox._in_workers.setdefault(self, RaisedInWorkers(self._namesakes, self._number))
-        if (raised := Outbox._in_workers.get(self)) is not None:
-            raised.add(error)
+    def settle_earlier_writers(self) -> None:
+        """A job that asks where the stream stands, before it appends, learns what became of earlier batches."""
+        if self._last().batches == 0:
+            for other in Outbox.unsettled():
+                if other._stream == self._stream and other._number < self._number:
+                    other._settled_batches, other._refusal = other._last().batches, None
+                    Outbox._owed.pop(other, None)
 
-    @classmethod
-    def recall_from_workers(cls) -> None:
-        """The process is ending, so nobody will ask for the errors that have only ended a thread or a task."""
-        if not all(raised.is_heard() for raised in cls._in_workers.copy().values()):
-            judge_living_errors()
-        for outbox, raised in cls._in_workers.copy().items():
-            if not raised.is_heard():
-                outbox._copies.clear()
-                outbox._told = False
-                cls._owed[outbox] = outbox
-
-    def note_resuming(self) -> None:
-        """A job that asks this writer where the stream stands knows what earlier ones have lost."""
-        self._namesakes.resumed = max(self._namesakes.resumed, self._number)
-
-    @classmethod
-    def only_logged(cls, error: TidewaterError) -> None:
-        """If the job was told of a failure by this error, it has not heard after all."""
-        if (told := cls._told_by.pop(error, None)) is not None and (outbox := told()) is not None:
-            outbox._told = False
-            outbox.fail(error)
-
-    def copied_to(self, copy: asyncio.Future[Any], error: TidewaterError) -> None:
-        """The failure has been passed to a future of asyncio's, at which the job may never look."""
-        self._watch(error)
-        self._copies.append(copy)
-
-    def _is_known(self) -> bool:
-        # This is the mark by which asyncio itself reports an exception that was never retrieved.
-        if any(copy.done() and not copy.cancelled() and not copy._log_traceback for copy in self._copies):
-            self._copies.clear()
-            self.told()
-        return self._told
+    def _raising(self, error: TidewaterError) -> TidewaterError:
+        """Gives the error to raise. What is raised in a callback is only logged."""
+        self.raised |= not self.loop.in_callback()
+        return error._again()
 
     def _stop(self, why: str) -> None:
         self.closed = True
-        if self._settled is not self._last():
+        if self._answered is not self._last():
             cause = TidewaterError(ErrorCode.UNAVAILABLE, why)
-            self.fail(cause)
+            self._fail(cause)
             with suppress(TidewaterError):
                 self.loop.post(partial(self._pipeline.fail, cause))
                 self.loop.post(self._send)
@@ -347,16 +311,19 @@ class Outbox:
 
     def _raise_failure(self) -> None:
         if self._failure is not None:
-            if self.loop.in_callback():
-                raise self._failure._again()
-            raise self.shown(self._failure._again())
+            raise self._raising(self._failure)
+
+
+def _closed() -> TidewaterError:
+    return TidewaterError(ErrorCode.BAD_REQUEST, "the stream is closed")
 
 
 class Queued:
     """The batches that one client had queued for some tables when this was made, which a read must not overtake."""
 
     def __init__(self, loop: Loop, tables: Container[str]) -> None:
-        self._marks = {each: each.mark() for each in Outbox.unsettled() if each.loop is loop and each.table in tables}
+        own = [each for each in Outbox.unsettled() if each.loop is loop and each.table in tables]
+        self._marks = {each: each.mark() for each in own if not (each.lost_by and each.raised)}
 
     async def stored(self) -> None:
         """Waits for them on the loop. The first stream to lose one ends the wait."""
@@ -370,7 +337,7 @@ class Queued:
 
 
 class Lost(Exception):
-    """Carries a stream's failure to the thread that waits. Only there, and not after a timeout, is the job told."""
+    """Carries a stream's failure to the thread that waits. Only there, and not after a timeout, is it raised."""
 
     def __init__(self, outbox: Outbox) -> None:
         self.report = outbox.report
@@ -383,38 +350,25 @@ class _Acknowledgement(Future[int]):
         self.set_running_or_notify_cancel()
 
     def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
-        """What a callback raises is only logged, so its look at a failure does not count as telling the job."""
+        """What a callback raises is only logged, so rows that its append refused would go unnoticed."""
 
-        def unheard(done: Future[int]) -> None:
+        def watched(done: Future[int]) -> None:
             handled = sys.exception()
-            _threads_in_callbacks.append(thread := get_ident())
             try:
                 fn(done)
             except Exception as logged:
                 for error in errors_in(logged, besides=handled):
                     Outbox.fail_if_refusal(error)
                 raise
-            finally:
-                with suppress(ValueError):  # The callback has forked.
-                    _threads_in_callbacks.remove(thread)
 
-        super().add_done_callback(unheard)
+        super().add_done_callback(watched)
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done() and timeout is None:
             self._outbox.loop.check_may_wait()
         failure = super().exception(timeout)
-        if not isinstance(failure, TidewaterError):
-            return failure
-        # `asyncio.wrap_future` looks as soon as there is an outcome, and only its frame says on whose behalf.
-        caller = sys._getframe(1)
-        if caller.f_globals is vars(asyncio.futures) and isinstance(
-            copy := caller.f_locals.get("dest"), asyncio.Future
-        ):
-            self._outbox.copied_to(copy, failure)
-        elif caller.f_globals.get("__name__") != Future.__module__:
-            # A `wait` for the first exception looks too, and keeps what it sees to itself.
-            self._outbox.shown(failure)
+        if isinstance(failure, TidewaterError):
+            self._outbox.raised |= not self._outbox.loop.in_callback()
         return failure
 
     def result(self, timeout: float | None = None) -> int:

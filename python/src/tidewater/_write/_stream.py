@@ -29,7 +29,8 @@ class Stream:
     """Appends batches exactly once and in order, each atomic with its cursor. Thread-safe.
 
     A stream that fails, by being fenced for instance, stays failed: only the job may decide to open it again, and the
-    cursor that it gets then says where to resume.
+    cursor that it gets then says where to resume. Unless the job reads that cursor or calls `abandon`, the process
+    exits with status 1, even if the error was caught.
     """
 
     def __init__(self, outbox: Outbox, fitter: Fitter) -> None:
@@ -46,12 +47,12 @@ class Stream:
     @property
     def cursor(self) -> str | None:
         """The newest stored cursor. Just after opening, it says where to resume; it is None for a new stream."""
-        self._outbox.note_resuming()
+        self._outbox.settle_earlier_writers()
         return self._outbox.cursor
 
     @property
     def next_offset(self) -> int:
-        self._outbox.note_resuming()
+        self._outbox.settle_earlier_writers()
         return self._outbox.next_offset
 
     def append(self, rows: Rows = (), *, cursor: str | None = None) -> Future[int]:
@@ -97,7 +98,9 @@ class Stream:
         except BaseException:
             if in_parts:
                 why = f"an append to {self._outbox.name} was interrupted, and only its first rows may be stored"
-                self._outbox.fail(TidewaterError(ErrorCode.UNAVAILABLE, f"{why}: open it again and see next_offset"))
+                self._outbox.cut_short(
+                    TidewaterError(ErrorCode.UNAVAILABLE, f"{why}: open it again and see next_offset")
+                )
             raise
         return acknowledged
 
@@ -111,7 +114,10 @@ class Stream:
         self._close(None)
 
     def abandon(self) -> None:
-        """Stops at once. Batches that were not acknowledged fail, though a first part of them may be stored."""
+        """Stops at once, and accepts the loss of the batches that were not acknowledged.
+
+        A first part of them may be stored. The process can then exit with status 0.
+        """
         if self._process == os.getpid():
             self._outbox.abandon()
 

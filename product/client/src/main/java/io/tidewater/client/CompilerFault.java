@@ -1,8 +1,9 @@
 package io.tidewater.client;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** HotSpot's {@code ReduceAllocationMerges} can turn a local variable into null, and a library cannot switch it off. */
 final class CompilerFault {
@@ -11,18 +12,17 @@ final class CompilerFault {
     /** Tidewater's own programs set it too, since they have the flag, and asking for it slows a start. */
     private static final String UNCHECKED = "tidewater.skipJvmCheck";
 
-    private static final AtomicBoolean CHECKED = new AtomicBoolean();
-
     private CompilerFault() {}
 
-    /** It goes to standard error, since a job may have no logger. */
-    static void warnOnce() {
-        if (!CHECKED.getAndSet(true) && !Boolean.getBoolean(UNCHECKED) && isExposed()) {
-            System.err.println(
-                    "tidewater: start this JVM with -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges."
+    /** A null in place of a value would be stored like any other, so the client does not start in a JVM that may make one. */
+    static void requireSafeJvm() {
+        if (!Boolean.getBoolean(UNCHECKED) && isExposed()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "start this JVM with -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges."
                             + " In OpenJDK 25.0.3, and perhaps in any since " + FIRST_JAVA
-                            + ", that optimization can turn a local variable into null. -D" + UNCHECKED
-                            + "=true silences this.");
+                            + ", that optimization can turn a local variable into null, and so change a row. If your JDK has no"
+                            + " such fault, give -D" + UNCHECKED + "=true instead");
         }
     }
 

@@ -72,6 +72,11 @@ public final class TableWriter implements AutoCloseable {
         return writer;
     }
 
+    /** See {@link StreamWriter#abandon}. A job that has dealt with a failure calls this, so that the JVM may exit with 0. */
+    public void abandon() {
+        writer.abandon();
+    }
+
     /** Waits for every acknowledgement, or throws. */
     @Override
     public void close() {

@@ -69,7 +69,7 @@ public final class Tidewater implements AutoCloseable {
     private final OpenWriters writers;
 
     private Tidewater(Builder settings) {
-        CompilerFault.warnOnce();
+        CompilerFault.requireSafeJvm();
         FileSource files = settings.files.get();
         HttpOptions options = HttpOptions.defaults()
                 .withToken(settings.token.get().orElse(null))

@@ -1,6 +1,6 @@
 package io.tidewater.client;
 
-import static io.tidewater.client.ShutdownHooksTest.run;
+import static io.tidewater.client.ShutdownHooksTest.runWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -11,13 +11,13 @@ class CompilerFaultTest {
     private static final String FLAG = "-XX:-ReduceAllocationMerges";
 
     @Test
-    void aJvmWithTheOptimizationIsWarnedOnce() throws Exception {
-        assertThat(run(Job.class, "")).containsOnlyOnce(FLAG).endsWith("exit 0");
+    void aJvmWithTheOptimizationGetsNoClient() throws Exception {
+        assertThat(runWith(Job.class, "")).contains(FLAG).endsWith("exit 1");
     }
 
     @Test
-    void oneWithoutItIsNot() throws Exception {
-        assertThat(run(Job.class, "", "-XX:+UnlockDiagnosticVMOptions", FLAG))
+    void oneWithoutItDoes() throws Exception {
+        assertThat(runWith(Job.class, "", "-XX:+UnlockDiagnosticVMOptions", FLAG))
                 .doesNotContain(FLAG)
                 .endsWith("exit 0");
     }
@@ -26,7 +26,6 @@ class CompilerFaultTest {
         private Job() {}
 
         public static void main(String[] arguments) {
-            Tidewater.connect("http://127.0.0.1:1").close();
             Tidewater.connect("http://127.0.0.1:1").close();
         }
     }

@@ -13,14 +13,12 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -67,6 +65,14 @@ class OpenWritersTest {
         return writer.append(List.of(Map.of("id", 1)), null);
     }
 
+    @AfterEach
+    void settleLosses() {
+        try (var client = connect(Node.STORES)) {
+            client.await(client.async().streams().open(TABLE, "job", StreamOptions.defaults()))
+                    .cursor();
+        }
+    }
+
     @Test
     void closingTheClientWaitsForTheBatches() {
         CompletableFuture<Long> acknowledged;
@@ -96,7 +102,7 @@ class OpenWritersTest {
     }
 
     @Test
-    void aFailureThatTheApplicationHandledIsItsOwnAffair() {
+    void closingTheClientDoesNotRepeatAFailureThatWasThrown() {
         try (var client = connect(Node.FENCES)) {
             assertThatThrownBy(append(client)::join).hasMessageContaining("fenced");
         }
@@ -126,23 +132,16 @@ class OpenWritersTest {
 
     @Test
     void theJvmWaitsForTheBatches() throws Exception {
-        assertThat(runJob(Node.STORES)).contains("the node answers").endsWith("exit 0");
+        assertThat(ShutdownHooksTest.run(Job.class, Node.STORES.name()))
+                .contains("the node answers")
+                .endsWith("exit 0");
     }
 
     @Test
     void theJvmFailsIfTheyAreNotStored() throws Exception {
-        assertThat(runJob(Node.FENCES))
+        assertThat(ShutdownHooksTest.run(Job.class, Node.FENCES.name()))
                 .contains("rows of stream \"job\" of web.clicks may not be stored: fenced")
                 .endsWith("exit 1");
-    }
-
-    private static String runJob(Node node) throws IOException, InterruptedException {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process job = new ProcessBuilder(
-                        java, "-cp", System.getProperty("java.class.path"), Job.class.getName(), node.name())
-                .redirectErrorStream(true)
-                .start();
-        return new String(job.getInputStream().readAllBytes(), StandardCharsets.UTF_8) + "exit " + job.waitFor();
     }
 
     /** It closes nothing. */

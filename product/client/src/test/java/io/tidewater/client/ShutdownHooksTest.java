@@ -54,8 +54,8 @@ class ShutdownHooksTest {
     }
 
     @Test
-    void orThrowsAndTheHookMayHandleThat() throws Exception {
-        assertThat(run(CatchingJob.class, "")).contains("handled").endsWith("exit 0");
+    void orFailsTheJvm() throws Exception {
+        assertThat(run(CatchingJob.class, "")).contains("tidewater: rows of").endsWith("exit 1");
     }
 
     @Test
@@ -86,7 +86,11 @@ class ShutdownHooksTest {
                 .endsWith("exit 1");
     }
 
-    static String run(Class<?> main, String argument, String... flags) throws Exception {
+    static String run(Class<?> main, String argument) throws Exception {
+        return runWith(main, argument, "-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges");
+    }
+
+    static String runWith(Class<?> main, String argument, String... flags) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         var command =
                 new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument));
@@ -127,8 +131,8 @@ class ShutdownHooksTest {
         if (call instanceof Call.Seal) {
             return new Reply.Sealed("t1", 1, 1, null, null);
         }
-        return call instanceof Call.OpenStream
-                ? new Reply.Opened(new StreamState("job", 9, 0, null, 0))
+        return call instanceof Call.OpenStream open
+                ? new Reply.Opened(new StreamState(open.stream(), 9, 0, null, 0))
                 : new Reply.Table(TABLE, null, null);
     }
 
@@ -150,7 +154,6 @@ class ShutdownHooksTest {
             atExit(() -> {
                 ending.complete(true);
                 assertThatThrownBy(() -> writer.append(ROW)).hasMessageContaining("fenced");
-                System.out.println("handled");
             });
         }
     }

@@ -20,9 +20,7 @@ class ThrowingHooksTest {
     @ParameterizedTest
     @ValueSource(strings = {"append", "another thread", "suppressed"})
     void aFailureThatEndsAHookFailsTheJvm(String waitedFor) throws Exception {
-        assertThat(run(Job.class, waitedFor))
-                .contains("Exception in thread", "tidewater: rows of")
-                .endsWith("exit 1");
+        assertThat(run(Job.class, waitedFor)).contains("tidewater: rows of").endsWith("exit 1");
     }
 
     static final class Job {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,11 @@ class UnreportedLossesTest {
     private final CompletableFuture<Reply> answer = new CompletableFuture<>();
     private final Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
     private final TableWriter writer = client.stream("web.clicks", "job");
+
+    @AfterEach
+    void settleLosses() {
+        writer.abandon();
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"append", "flush", "close", "join", "get", "a stage's join", "a paced join"})
@@ -98,6 +104,7 @@ class UnreportedLossesTest {
         settle(writer.append(ROW).thenRun(() -> audit.append(ROW)), new Reply.Appended(1));
 
         assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "is closed");
+        audit.abandon();
     }
 
     @Test
@@ -139,16 +146,6 @@ class UnreportedLossesTest {
         assertThatCode(client::close).doesNotThrowAnyException();
     }
 
-    @Test
-    void butOneThatNeverLookedAtItsBatchesIs() {
-        writer.append(ROW);
-
-        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
-        answer.complete(FENCED);
-
-        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"checkpoint", "seal", "scan"})
     void aReadThrowsALossOnce(String read) {
@@ -166,16 +163,6 @@ class UnreportedLossesTest {
 
         assertThat(client.seal("web.clicks").generations()).containsExactly(1L);
         assertThatCode(client::close).doesNotThrowAnyException();
-    }
-
-    @Test
-    void aReadAtWhichNobodyLookedHasToldNobody() {
-        writer.append(ROW);
-
-        settle(client.async().checkpoints().seal(ShutdownHooksTest.TABLE.name()), FENCED);
-
-        assertThat(client.seal("web.clicks").generations()).containsExactly(1L);
-        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
     }
 
     @Test

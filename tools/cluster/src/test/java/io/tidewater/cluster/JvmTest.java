@@ -3,15 +3,12 @@ package io.tidewater.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** With {@code ReduceAllocationMerges}, the JDK's optimizing compiler can turn a local variable into null. */
 class JvmTest {
@@ -52,16 +49,14 @@ class JvmTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K117: a library cannot switch it off", withExceptions = MultipleFailuresError.class)
-    void soDoesAClientsJvmWithoutTheFlag() throws Exception {
+    void withoutTheFlagTheVariableIsLostWhichIsWhyClientsRefuseSuchAJvm() throws Exception {
         assumeThat(Runtime.version().version())
                 .as("the release that is known to be wrong")
                 .containsExactly(25, 0, 3);
 
         String output = outputOfLostObject("-XX:+ReduceAllocationMerges");
 
-        assertThat(output).containsAnyOf("7, exit 0", "NullPointerException");
-        assertSoftly(fault -> fault.assertThat(output).doesNotContain("NullPointerException"));
+        assertThat(output).contains("NullPointerException");
     }
 
     @Test

@@ -4,10 +4,8 @@ import io.tidewater.api.error.TidewaterException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,13 +14,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
 /**
- * The shutdown hook that keeps a JVM from ending well while rows that its writers took are not stored. Thread-safe.
+ * The shutdown hook that makes the JVM exit with status 1 if a stream has lost a batch and the program has not settled
+ * that loss. Thread-safe.
  *
- * <p>Hooks run side by side, so this one answers only for batches that were queued before the JVM began to end. A later
- * append waits for its own batch.
+ * <p>Hooks run side by side, so this one waits only for batches that were queued before the JVM began to end. A later
+ * append waits for its own batch, and calls {@link #fail} if that is lost.
  */
 final class ExitHook extends Thread {
     /** Only a halt can change the exit status, and it ends every other hook. This lets them write their last words. */
@@ -32,7 +30,7 @@ final class ExitHook extends Thread {
 
     private static final Thread NO_HOOK = new Thread();
 
-    /** The clients that have a batch under way, or a failure that the application has not been told of. */
+    /** The clients that have a batch under way, or a loss that the program has not settled. */
     static final Set<OpenWriters> CLIENTS = ConcurrentHashMap.newKeySet();
 
     private static final List<String> LOSSES = new CopyOnWriteArrayList<>();
@@ -133,12 +131,6 @@ final class ExitHook extends Thread {
 
     @Override
     public void run() {
-        try {
-            Stages.awaitWatchedThreads();
-            Stages.lookOver();
-        } catch (LinkageError loaderClosed) {
-            // Any class that it needs is loaded by the first refusal, so there has been none.
-        }
         for (OpenWriters client : List.copyOf(CLIENTS)) {
             try {
                 for (TidewaterException loss : client.lossesAtExit()) {
@@ -171,8 +163,12 @@ final class ExitHook extends Thread {
     private static synchronized boolean sayLosses() {
         List<String> losses = List.copyOf(LOSSES);
         LOSSES.removeAll(losses);
-        for (String loss : losses) {
+        for (String loss : new LinkedHashSet<>(losses)) {
             System.err.println("tidewater: " + loss);
+        }
+        if (!losses.isEmpty()) {
+            System.err.println(
+                    "tidewater: a job that has dealt with such a loss calls the writer's abandon(), and may then exit with 0");
         }
         return !losses.isEmpty();
     }
@@ -180,48 +176,5 @@ final class ExitHook extends Thread {
     private static void halt() {
         System.out.flush();
         Runtime.getRuntime().halt(1);
-    }
-
-    /**
-     * A writer's failure is about to be thrown while the JVM is ending. The JVM would only print it if it ended a hook,
-     * which this thread may be or may work for.
-     */
-    static synchronized void failIfUncaught() {
-        Thread current = Thread.currentThread();
-        if (!(current.getUncaughtExceptionHandler() instanceof Failing)) {
-            current.setUncaughtExceptionHandler(new Failing(current.getUncaughtExceptionHandler()));
-        }
-        UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
-        if (!(usual instanceof Failing)) {
-            Thread.setDefaultUncaughtExceptionHandler(new Failing(Objects.requireNonNullElse(usual, ExitHook::print)));
-        }
-    }
-
-    /** As the JVM does when there is no handler. */
-    static void print(Thread thread, Throwable thrown) {
-        System.err.print("Exception in thread \"" + thread.getName() + "\" ");
-        thrown.printStackTrace(System.err);
-    }
-
-    private record Failing(UncaughtExceptionHandler usual) implements UncaughtExceptionHandler {
-        /** A chain of causes may be a loop. */
-        private static final int MOST_CAUSES = 100;
-
-        @Override
-        public void uncaughtException(Thread thread, Throwable thrown) {
-            try {
-                usual.uncaughtException(thread, thrown);
-            } finally {
-                var causes = new ArrayList<>(List.of(thrown));
-                for (int i = 0; i < Math.min(causes.size(), MOST_CAUSES); i++) {
-                    Stream.ofNullable(causes.get(i).getCause()).forEach(causes::add);
-                    Collections.addAll(causes, causes.get(i).getSuppressed());
-                }
-                causes.stream()
-                        .filter(TidewaterException.class::isInstance)
-                        .findFirst()
-                        .ifPresent(cause -> fail("rows of a stream may not be stored: " + cause.getMessage()));
-            }
-        }
     }
 }

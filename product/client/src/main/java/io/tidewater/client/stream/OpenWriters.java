@@ -2,7 +2,6 @@ package io.tidewater.client.stream;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,8 +18,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One client's writers that have a batch under way, or a failure that the application has not been told of. Its reads,
- * its end and the JVM's end wait for them. Thread-safe.
+ * One client's writers that have a batch under way, or a loss that the program has not settled. The client's reads,
+ * its {@code close} and the JVM's end wait for them. Thread-safe.
  */
 public final class OpenWriters {
     private final Duration patience;
@@ -97,21 +96,17 @@ public final class OpenWriters {
         return writers.isEmpty() ? read.get() : new ReadAfterWrites<>(read).start(writers);
     }
 
-    /** The writers of a stream that have failed, or that the application has given up waiting for, in any client. */
-    List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
-        Stages.lookOver();
+    /** The writers that have a batch under way or an unsettled loss, in this client and in all that guard the JVM's end. */
+    List<StreamWriter> unsettledInAnyClient() {
         return Stream.concat(Stream.of(this), guardsEnd ? ExitHook.CLIENTS.stream() : Stream.empty())
+                .distinct()
                 .flatMap(client -> client.unsettled().stream())
-                .filter(writer -> writer.name().equals(stream)
-                        && writer.table().name().equals(table.name())
-                        && writer.table().id().equals(table.id())
-                        && writer.isInDoubt())
                 .toList();
     }
 
     /**
-     * Waits for the batches so far, and throws if any may not be stored and the application does not know. A callback
-     * cannot wait, and leaves that to the JVM's end.
+     * Waits for the batches so far, and throws the losses that have not been thrown yet. That does not settle them. A callback
+     * cannot wait, and leaves this to the JVM's end.
      */
     public void close() {
         if (!guardsEnd || inCallback()) {
@@ -119,12 +114,11 @@ public final class OpenWriters {
         }
         List<StreamWriter> writers = unsettled();
         awaitOrStop(writers, writers.stream().map(StreamWriter::newestBatch).toList());
-        Stages.lookOver();
         List<TidewaterException> losses = new ArrayList<>();
         for (StreamWriter writer : unsettled()) {
-            writer.unreportedLoss().ifPresent(loss -> {
+            writer.unthrownLoss().ifPresent(loss -> {
                 losses.add(loss);
-                writer.noteReported(losses.get(0));
+                writer.noteLossThrown();
             });
         }
         if (!losses.isEmpty()) {
@@ -140,10 +134,7 @@ public final class OpenWriters {
     List<TidewaterException> lossesAtExit() {
         List<StreamWriter> writers = unsettled();
         awaitOrStop(writers, writers.stream().map(StreamWriter::newestOwedBatch).toList());
-        Stages.lookOver();
-        return unsettled().stream()
-                .flatMap(writer -> writer.unreportedLoss().stream())
-                .toList();
+        return unsettled().stream().flatMap(writer -> writer.loss().stream()).toList();
     }
 
     /** Waits for these batches of the writers', and fails the writers if they stall. */

@@ -1,24 +1,20 @@
 package io.tidewater.client.stream;
 
-import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
-/** A future that says what a wait for it, or for one of its stages, throws at the application. */
+/**
+ * A future that tells its writer when a wait for it, or for one of its stages, throws. The client then need not throw the
+ * same failure again from a read or from {@code close}. This has no bearing on the exit status.
+ */
 final class Outcome<T> extends CompletableFuture<T> {
     private final Consumer<Throwable> onThrown;
 
-    private final boolean watched;
-
-    /** @param watched whether {@link Stages} is to know of its stages */
-    Outcome(Consumer<Throwable> onThrown, boolean watched) {
-        this.watched = watched;
+    Outcome(Consumer<Throwable> onThrown) {
         this.onThrown = onThrown;
     }
 
@@ -36,21 +32,7 @@ final class Outcome<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        var stage = new Outcome<U>(onThrown, watched);
-        if (watched) {
-            Stages.watch(stage);
-        }
-        return stage;
-    }
-
-    /** A look that tells the application nothing. */
-    Optional<Throwable> failure() {
-        try {
-            getNow(null);
-            return Optional.empty();
-        } catch (CompletionException | CancellationException thrown) {
-            return Optional.of(thrown);
-        }
+        return new Outcome<>(onThrown);
     }
 
     @Override
@@ -58,7 +40,7 @@ final class Outcome<T> extends CompletableFuture<T> {
         try {
             return super.get();
         } catch (ExecutionException thrown) {
-            noteThrown(thrown);
+            onThrown.accept(thrown);
             throw thrown;
         }
     }
@@ -68,11 +50,8 @@ final class Outcome<T> extends CompletableFuture<T> {
         try {
             return super.get(timeout, unit);
         } catch (ExecutionException thrown) {
-            noteThrown(thrown);
+            onThrown.accept(thrown);
             throw thrown;
-        } catch (TimeoutException slow) {
-            onThrown.accept(slow);
-            throw slow;
         }
     }
 
@@ -80,17 +59,9 @@ final class Outcome<T> extends CompletableFuture<T> {
     public T join() {
         try {
             return super.join();
-        } catch (CompletionException shared) {
-            // Later stages hold that one too, and so would seem to have swallowed it.
-            var thrown = new CompletionException(shared.getMessage(), shared.getCause());
-            Stream.of(shared.getSuppressed()).forEach(thrown::addSuppressed);
-            noteThrown(thrown);
+        } catch (CompletionException thrown) {
+            onThrown.accept(thrown);
             throw thrown;
         }
-    }
-
-    private void noteThrown(Throwable thrown) {
-        failure().ifPresent(kept -> Stages.noteThrown(thrown, kept));
-        onThrown.accept(thrown);
     }
 }

@@ -6,18 +6,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A checkpoint, seal or scan that waits its turn behind its own client's batches, without holding a thread. */
 final class ReadAfterWrites<T> {
     private final Supplier<CompletableFuture<T>> read;
-    private final Outcome<T> result = new Outcome<>(this::noteThrown, true);
-
-    /** The first writer to lose a batch. */
-    private final AtomicReference<@Nullable StreamWriter> failed = new AtomicReference<>();
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final AtomicBoolean failed = new AtomicBoolean();
 
     ReadAfterWrites(Supplier<CompletableFuture<T>> read) {
         this.read = read;
@@ -38,8 +35,8 @@ final class ReadAfterWrites<T> {
     }
 
     private void fail(StreamWriter writer, TidewaterException loss) {
-        if (!result.isDone() && failed.compareAndSet(null, writer)) {
-            writer.noteFailedARead();
+        if (!result.isDone() && !failed.getAndSet(true)) {
+            writer.noteLossThrown();
             result.completeExceptionally(loss);
         }
     }
@@ -67,13 +64,6 @@ final class ReadAfterWrites<T> {
             response.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private void noteThrown(Throwable thrown) {
-        StreamWriter writer = failed.get();
-        if (writer != null && thrown.getCause() instanceof TidewaterException) {
-            writer.noteReported(thrown);
         }
     }
 }

@@ -12,26 +12,31 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinWorkerThread;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Appends to one open stream, and blocks only once the JVM is ending. Each batch is atomic with its cursor, and is stored exactly once and
- * in order. A writer that fails, by being fenced for instance, stays failed: only the application may decide to open the
- * stream again, and the cursor that it gets then says where to resume. Thread-safe.
+ * in order. A writer that fails, by being fenced for instance, stays failed. Thread-safe.
+ *
+ * <p>A batch is <em>lost</em> if it fails, or if the writer refuses it because it has failed or is closed. The program
+ * <em>settles</em> a loss by calling {@link #abandon}, or by opening the stream again and reading the new writer's {@link #cursor}
+ * or {@link #nextOffset}. Otherwise the JVM exits with status 1, whoever has caught the error.
  */
 public final class StreamWriter {
     /** What a batch holds besides its rows, so that the buffer also bounds a flood of empty ones. */
     private static final int BATCH_OVERHEAD_BYTES = 256;
+
+    private static final AtomicLong OPENED = new AtomicLong();
+
+    /** Orders the writers that this JVM has opened. */
+    private final long number = OPENED.incrementAndGet();
 
     private final Caller caller;
     private final String name;
@@ -40,7 +45,6 @@ public final class StreamWriter {
     private final OpenWriters writers;
     private final int firstSchemaId;
     private final long era;
-    private final Turn turn;
 
     private volatile TableDefinition table;
     private long nextOffset;
@@ -51,10 +55,8 @@ public final class StreamWriter {
     /** The same batch, without waiting for the application's stages of it. */
     private CompletableFuture<Long> newestAnswer;
 
-    /** The newest batch whose append did not wait for it, and how many such are under way. */
+    /** The newest batch whose append did not wait for it. */
     private CompletableFuture<Long> newestOwed;
-
-    private int owedBatches;
 
     /** The thread on which a batch has been answered, until the application's stages of it have run. */
     private @Nullable Thread runningStages;
@@ -62,30 +64,21 @@ public final class StreamWriter {
     /** Batches that have been answered, and whose stages have not all run. */
     private int answering;
 
-    /** How often the failure has been thrown at the application, other than into a stage's future. */
-    private long tellings;
-
-    private final Map<Thread, Integer> tellingsOn = new WeakHashMap<>();
-
-    private boolean hasEndedAThread;
-
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
     private @Nullable TidewaterException failure;
 
-    /** Why rows were lost, until that has been thrown at the application. */
-    private @Nullable TidewaterException unreported;
+    /** The batches that the program has handed over, including those that were refused because the writer had ended. */
+    private long offeredBatches;
 
-    private @Nullable TidewaterException reported;
+    /** How many of those the program has settled, whatever becomes of them. */
+    private long settledBatches;
 
-    /** The loss has failed a read, and fails no other. Nobody may have looked at that read's future, though. */
-    private boolean failedARead;
+    /** Why a batch was lost, if one was. */
+    private @Nullable TidewaterException lossCause;
 
-    /** The application's wait for batches that are still under way has timed out. */
-    private boolean givenUpOn;
-
-    /** The application has abandoned the batches so far, or has learnt from a later writer what became of them. */
-    private boolean excused;
+    /** The loss has been thrown, so reads and the client's {@code close} do not throw it again. */
+    private boolean lossThrown;
 
     /** What the client was last told, since telling it takes a lock that all its writers share. */
     private boolean unsettled;
@@ -93,18 +86,13 @@ public final class StreamWriter {
     private long storedOffset;
     private long acknowledgedBatches;
 
-    /** Earlier writers of the stream that were in doubt. A job that asks where to resume knows what they have lost. */
-    private volatile List<StreamWriter> doubtedBefore;
-
     StreamWriter(
             Caller caller,
             TableDefinition table,
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
-            OpenWriters writers,
-            List<StreamWriter> doubtedBefore) {
-        this.doubtedBefore = doubtedBefore;
+            OpenWriters writers) {
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
         this.caller = caller;
@@ -112,7 +100,6 @@ public final class StreamWriter {
         this.firstSchemaId = table.history().firstWithCurrentNames();
         this.name = opened.name();
         this.era = opened.era();
-        this.turn = new Turn(table.id() + "/" + name);
         this.options = options;
         this.pipeline = pipeline;
         this.nextOffset = opened.nextOffset();
@@ -142,7 +129,7 @@ public final class StreamWriter {
 
     /** The offset that the next appended row will get. */
     public long nextOffset() {
-        noteResuming();
+        settleEarlierWriters();
         synchronized (this) {
             return nextOffset;
         }
@@ -150,16 +137,26 @@ public final class StreamWriter {
 
     /** The newest cursor that is known to be stored: just after opening, the one that the previous writer left. */
     public @Nullable String cursor() {
-        noteResuming();
+        settleEarlierWriters();
         synchronized (this) {
             return cursor;
         }
     }
 
-    private void noteResuming() {
-        turn.take();
-        doubtedBefore.forEach(StreamWriter::excuse);
-        doubtedBefore = List.of();
+    /** A program that asks where the stream stands, before it appends, learns what became of earlier writers' batches. */
+    private void settleEarlierWriters() {
+        synchronized (this) {
+            if (offeredBatches > 0) {
+                return;
+            }
+        }
+        for (StreamWriter other : writers.unsettledInAnyClient()) {
+            if (other.number < number
+                    && other.name.equals(name)
+                    && other.table.id().equals(table.id())) {
+                other.settleBatchesSoFar();
+            }
+        }
     }
 
     public CompletableFuture<Long> append(RowBatch batch) {
@@ -289,10 +286,13 @@ public final class StreamWriter {
         return flush();
     }
 
-    /** Stops at once. Batches that were not acknowledged fail, though a first part of them may be stored. */
+    /**
+     * Stops at once, and settles every loss of this writer. Batches that were not acknowledged fail, though a first part of them
+     * may be stored.
+     */
     public void abandon() {
         close();
-        excuse();
+        settle(Long.MAX_VALUE);
         stop(new TidewaterException(
                 ErrorCode.UNAVAILABLE, "stream \"" + name + "\" was abandoned before the batch was acknowledged"));
     }
@@ -309,42 +309,39 @@ public final class StreamWriter {
         pipeline.abandon(cause);
     }
 
-    synchronized boolean isInDoubt() {
-        return unreported != null || givenUpOn;
+    private synchronized void settleBatchesSoFar() {
+        settle(offeredBatches);
     }
 
-    private synchronized void excuse() {
-        excused = true;
-        unreported = null;
+    private synchronized void settle(long batches) {
+        settledBatches = Math.max(settledBatches, batches);
         track();
+    }
+
+    private boolean hasLoss() {
+        return lossCause != null && offeredBatches > settledBatches;
     }
 
     synchronized long acknowledgedBatches() {
         return acknowledgedBatches;
     }
 
-    /** What the application must still be told. */
-    synchronized Optional<TidewaterException> unreportedLoss() {
-        return Optional.ofNullable(unreported).map(this::lossBy);
+    /** The loss that the program has yet to settle, if there is one. */
+    synchronized Optional<TidewaterException> loss() {
+        return Optional.ofNullable(hasLoss() ? lossCause : null).map(this::lossBy);
+    }
+
+    synchronized Optional<TidewaterException> unthrownLoss() {
+        return lossThrown ? Optional.empty() : loss();
     }
 
     /** Waits for the batches so far, and gives the loss that a read which comes after them must fail with. */
     synchronized CompletableFuture<Optional<TidewaterException>> lossBeforeRead() {
-        if (unreported != null && !failedARead) {
-            return CompletableFuture.completedFuture(unreportedLoss());
+        Optional<TidewaterException> known = unthrownLoss();
+        if (known.isPresent() || failure != null || offeredBatches <= settledBatches) {
+            return CompletableFuture.completedFuture(known);
         }
-        if (failure != null || excused) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return newest.handle((offset, thrown) -> lossUnlessExcused(thrown));
-    }
-
-    private synchronized Optional<TidewaterException> lossUnlessExcused(@Nullable Throwable thrown) {
-        return thrown == null || excused ? Optional.empty() : Optional.of(lossBy(TidewaterException.from(thrown)));
-    }
-
-    synchronized void noteFailedARead() {
-        failedARead = true;
+        return newest.handle((offset, thrown) -> thrown == null ? Optional.empty() : loss());
     }
 
     /** It says what the application needs to resume. */
@@ -358,64 +355,16 @@ public final class StreamWriter {
                 cause);
     }
 
-    /**
-     * The writer's failure is being thrown. What a callback throws goes to a future at which nobody may look, and whether
-     * a shutdown hook hears before the client's own is chance, so neither counts.
-     */
-    synchronized void noteReported(Throwable thrown) {
-        if (writers.isTooLateToQueue()) {
-            ExitHook.failIfUncaught();
-        } else if (!writers.inCallback() && !(hasEndedAThread && mayDiscardErrors(Thread.currentThread()))) {
-            tellings++;
-            Thread told = Thread.currentThread();
-            tellingsOn.merge(told, 1, Integer::sum);
-            TidewaterException loss = unreported == null ? reported : unreported;
-            Stages.noteTelling(
-                    thrown, () -> noteSwallowed(loss, 1), this::noteReported, () -> noteEndedThread(loss, told));
-            Stages.watchThisThread();
-            reported = loss;
-            unreported = null;
-            track();
-        }
+    synchronized void noteLossThrown() {
+        lossThrown = true;
+        track();
     }
 
-    /**
-     * An error that was thrown at {@code first} ends this thread, which may be another. Nothing that either was told
-     * counts, since a {@code close} in a {@code finally} discards the error before it.
-     */
-    private synchronized void noteEndedThread(@Nullable TidewaterException loss, Thread first) {
-        hasEndedAThread = true;
-        int told = 0;
-        for (Thread thread : new ArrayList<>(tellingsOn.keySet())) {
-            if (thread.equals(first) || thread.equals(Thread.currentThread()) || mayDiscardErrors(thread)) {
-                told += tellingsOn.getOrDefault(thread, 0);
-                tellingsOn.remove(thread);
-            }
-        }
-        if (!turn.isPassed()) {
-            noteSwallowed(loss, told);
-        }
-    }
-
-    /** A parallel stream passes on only one of its workers' errors. */
-    private static boolean mayDiscardErrors(Thread thread) {
-        return thread instanceof ForkJoinWorkerThread;
-    }
-
-    private synchronized void noteSwallowed(@Nullable TidewaterException loss, int counted) {
-        tellings -= counted;
-        if (loss != null && !excused && (failure == null || tellings <= 0)) {
-            unreported = loss;
-            track();
-        }
-    }
-
+    /** What is thrown in a callback only goes to another future. */
     @SuppressWarnings("ReferenceEquality")
     private synchronized void noteThrown(Throwable thrown) {
-        if (thrown instanceof TimeoutException) {
-            givenUpOn = bufferedBytes > 0;
-        } else if (failure != null && thrown.getCause() == failure) {
-            noteReported(thrown);
+        if (failure != null && thrown.getCause() == failure && !writers.inCallback()) {
+            noteLossThrown();
         }
     }
 
@@ -424,13 +373,15 @@ public final class StreamWriter {
         if (failure == null) {
             failure = cause;
             ended = cause;
-            unreported = excused || owedBatches == 0 ? unreported : cause;
+            lossCause = cause;
+            lossThrown = false;
         }
         return failure;
     }
 
     private void track() {
-        boolean now = unreported != null || (failure == null && (bufferedBytes > 0 || answering > 0));
+        boolean now = (hasLoss() && (writers.guardsEnd() || !lossThrown))
+                || (failure == null && (bufferedBytes > 0 || answering > 0));
         if (now != unsettled) {
             unsettled = now;
             writers.track(this, now);
@@ -450,15 +401,23 @@ public final class StreamWriter {
         if (end == null) {
             return;
         }
-        var refusal = new TidewaterException(end.code(), String.valueOf(end.getMessage()), end);
-        if (failure != null) {
-            noteReported(refusal);
-        } else if (writers.inCallback() && !excused) {
-            unreported = new TidewaterException(end.code(), "a callback appended, but " + end.getMessage(), end);
+        // A JVM that is ending cuts its threads off anyway, so one that meets a writer which a hook has closed loses
+        // nothing more.
+        if (failure != null || writers.inCallback() || !writers.isTooLateToQueue()) {
+            lossThrown = !writers.inCallback();
+            lossCause = end;
+            offeredBatches++;
             track();
+            failJvmIfEnding();
         }
-        Stages.noteTelling(refusal, () -> noteSwallowed(end, 0), this::noteReported, () -> {});
-        throw refusal;
+        throw new TidewaterException(end.code(), String.valueOf(end.getMessage()), end);
+    }
+
+    /** The client's hook may have looked already, so it would miss this loss. */
+    private void failJvmIfEnding() {
+        if (writers.isTooLateToQueue()) {
+            loss().ifPresent(loss -> ExitHook.fail(String.valueOf(loss.getMessage())));
+        }
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
@@ -480,9 +439,9 @@ public final class StreamWriter {
         long size = (long) encoded.bytes().length + cursorBytes + BATCH_OVERHEAD_BYTES;
         boolean late = mustWait();
         var stored = new CompletableFuture<Long>();
-        var given = new Outcome<Long>(this::noteThrown, writers.guardsEnd());
+        var given = new Outcome<Long>(this::noteThrown);
         var answered =
-                stored.handle((offset, thrown) -> Optional.ofNullable(settled(size, !late, offset, newCursor, thrown)));
+                stored.handle((offset, thrown) -> Optional.ofNullable(noteAnswer(size, offset, newCursor, thrown)));
         var acknowledged = answered.thenApplyAsync(failed -> answer(given, failed.orElse(null), stored), stages -> {
             if (!late && writers.isTooLateToQueue()) {
                 ExitHook.runLate(stages);
@@ -493,15 +452,13 @@ public final class StreamWriter {
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
-            excused = false;
+            offeredBatches++;
             track();
-            doubtedBefore = List.of();
             newest = acknowledged;
             newestAnswer = answered.thenCompose(
                     failed -> failed.map(CompletableFuture::<Long>failedFuture).orElse(stored));
             if (!late) {
                 newestOwed = acknowledged;
-                owedBatches++;
             }
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
@@ -552,20 +509,20 @@ public final class StreamWriter {
         writers.awaitOrStop(List.of(this), List.of(batch));
         synchronized (this) {
             if (failure != null && (!batch.isDone() || batch.isCompletedExceptionally())) {
-                TidewaterException loss = lossBy(failure);
-                noteReported(loss);
-                throw loss;
+                noteLossThrown();
+                failJvmIfEnding();
+                throw lossBy(failure);
             }
         }
     }
 
     private <T> CompletableFuture<T> outcomeOf(CompletableFuture<T> source) {
-        return new Outcome<T>(this::noteThrown, writers.guardsEnd()).following(source);
+        return new Outcome<T>(this::noteThrown).following(source);
     }
 
     /** Gives the writer's failure if the batch has failed. */
-    private @Nullable TidewaterException settled(
-            long size, boolean owed, Long offset, @Nullable String batchCursor, @Nullable Throwable thrown) {
+    private @Nullable TidewaterException noteAnswer(
+            long size, Long offset, @Nullable String batchCursor, @Nullable Throwable thrown) {
         CompletableFuture<Void> freed = null;
         TidewaterException failed = null;
         synchronized (this) {
@@ -579,8 +536,6 @@ public final class StreamWriter {
             runningStages = Thread.currentThread();
             answering++;
             bufferedBytes -= size;
-            owedBatches -= owed ? 1 : 0;
-            givenUpOn &= bufferedBytes > 0;
             track();
             if (bufferedBytes < options.bufferBytes()) {
                 freed = room;

@@ -50,12 +50,11 @@ public final class Streams {
     public CompletableFuture<StreamWriter> open(TableDefinition table, String stream, StreamOptions options) {
         int tablet = HashSpace.tabletOf(stream, table.tablets());
         var open = new Call.OpenStream(table.name(), table.id(), tablet, stream, Ids.draw(scheduler), options.epoch());
-        List<StreamWriter> inDoubt = writers.inDoubtOn(table, stream);
         return Operation.run(
                 caller,
                 operation -> take(operation, open.replacing(0), 1).thenApply(opened -> {
                     var pipeline = new Pipeline(caller, scheduler, open, opened.token());
-                    return new StreamWriter(caller, table, opened, options, pipeline, writers, inDoubt);
+                    return new StreamWriter(caller, table, opened, options, pipeline, writers);
                 }));
     }
 

@@ -1,4 +1,4 @@
-"""Ends of a process at which nobody would hear that rows were lost."""
+"""Ends of a process that run no exit handler, or whose exit status nobody reads."""
 
 import os
 import pickle
@@ -61,71 +61,18 @@ def test_so_does_a_task_of_spark(table: str, tmp_path: Path) -> None:
     assert "succeeded" not in done.stdout and "fenced" in done.stderr
 
 
-def test_a_job_that_catches_ctrl_c_and_reopens_its_stream_ends_well(table: str, tmp_path: Path) -> None:
+def test_a_job_that_catches_ctrl_c_and_reads_its_cursor_anew_ends_well(table: str, tmp_path: Path) -> None:
     script = """
         try:
             with write():
                 raise KeyboardInterrupt
         except KeyboardInterrupt:
-            write()
+            tidewater.stream(TABLE, "job").cursor
         """
 
     done = run(script, tmp_path, table)
 
     assert (done.returncode, done.stderr) == (0, "")
-
-
-def test_a_failure_that_only_a_callback_saw_fails_the_process(table: str, tmp_path: Path) -> None:
-    script = """
-        stream, seen = tidewater.stream(TABLE, "job"), threading.Event()
-        tidewater.stream(TABLE, "job")
-        acknowledged = stream.append([{"id": 9}])
-        acknowledged.add_done_callback(lambda done: print(done.result()))
-        acknowledged.add_done_callback(lambda _: seen.set())
-        seen.wait()
-        """
-
-    done = run(script, tmp_path, table)
-
-    assert done.returncode == 1 and "may not be stored" in done.stderr
-
-
-@pytest.mark.parametrize(("look", "status"), [("pass", 1), ("acknowledged.exception()", 0)])
-def test_a_wait_for_the_first_exception_tells_nothing(table: str, tmp_path: Path, look: str, status: int) -> None:
-    script = f"""
-        from concurrent.futures import FIRST_EXCEPTION, Future, wait
-        stream = tidewater.stream(TABLE, "job")
-        tidewater.stream(TABLE, "job")
-        acknowledged = stream.append([dict(id=9)])
-        wait([acknowledged])
-        wait([acknowledged, Future()], return_when=FIRST_EXCEPTION)
-        {look}
-        """
-
-    done = run(script, tmp_path, table)
-
-    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status))
-
-
-@pytest.mark.parametrize(
-    ("look", "status"),
-    [("pass", 1), ("wrapped.exception()", 0), ("await asyncio.gather(wrapped, return_exceptions=True)", 0)],
-)
-def test_asyncio_tells_only_a_job_that_looks(table: str, tmp_path: Path, look: str, status: int) -> None:
-    script = f"""
-        import asyncio
-        async def main():
-            stream = tidewater.stream(TABLE, "job")
-            tidewater.stream(TABLE, "job")
-            wrapped = asyncio.wrap_future(stream.append([dict(id=9)]))
-            await asyncio.wait([wrapped])
-            {look}
-        asyncio.run(main())
-        """
-
-    done = run(script, tmp_path, table)
-
-    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status))
 
 
 CHAIN = """
@@ -214,72 +161,6 @@ def test_rows_that_are_not_stored_fail_the_process(cluster: Cluster, table: str,
     said = run_on_frozen_nodes(cluster, FREEZE + ENDS[name], tmp_path, table)
 
     assert "stored at least up to offset 0" in said and said.endswith("exit 1"), said
-
-
-@pytest.mark.parametrize(
-    ("handlers", "status"),
-    [
-        ("atexit.register(client.close)", 1),
-        ("atexit.register(stream.close)", 1),
-        ("atexit.register(acknowledged.result)", 1),
-        ("atexit.register(stream.abandon); atexit.register(stream.close)", 0),
-        ("acknowledged.exception(); atexit.register(stream.close)", 0),
-        ("acknowledged.exception(); late = fenced(); early.append(lambda: late.append([{'id': 9}]))", 1),
-    ],
-)
-def test_what_an_exit_handler_raises_tells_nobody(table: str, tmp_path: Path, handlers: str, status: int) -> None:
-    script = f"""
-        client = tidewater.connect()
-        def fenced():
-            stream = client.stream(TABLE, "job")
-            client.stream(TABLE, "job")
-            return stream
-        stream = fenced()
-        acknowledged = stream.append([dict(id=9)])
-        {handlers}
-        """
-
-    done = run(script, tmp_path, table)
-
-    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
-
-
-FINALIZERS = """
-import contextlib, weakref
-client = tidewater.connect()
-stream = client.stream(TABLE, "job")
-client.stream(TABLE, "job")
-acknowledged = stream.append([dict(id=9)])
-class Sink:
-    def __init__(self, close): self.close = close
-    def __del__(self): self.close()
-def generator():
-    with stream: yield
-def flush_and_close():
-    with stream: stream.flush()
-def close_and_handle():
-    with contextlib.suppress(tidewater.TidewaterError): stream.close()
-"""
-
-
-@pytest.mark.parametrize(
-    ("end", "status"),
-    [
-        ("Sink(client.close)", 1),
-        ("Sink(acknowledged.result)", 1),
-        ("Sink(flush_and_close)", 1),
-        ("weakref.finalize(Sink(int), stream.close)", 1),
-        ("next(generator())", 1),
-        ("Sink(close_and_handle)", 0),
-        ("Sink(stream.close); stream.abandon()", 0),
-        ("acknowledged.exception(); Sink(acknowledged.result)", 0),
-        ("try: stream.flush()\nexcept tidewater.TidewaterError: Sink(stream.close)", 0),
-    ],
-)
-def test_nor_does_what_a_finalizer_raises(table: str, tmp_path: Path, end: str, status: int) -> None:
-    done = run(FINALIZERS + end, tmp_path, table)
-
-    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
 
 
 def test_an_exit_handlers_close_does_not_wait_for_a_failed_stream(table: str, tmp_path: Path) -> None:

@@ -1,0 +1,139 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.connect;
+import static io.tidewater.client.ShutdownHooksTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Only settling a lost batch lets the JVM exit with 0. Each case has a stream of its own name, so that one JVM runs them all. */
+@Timeout(120)
+class UnsettledLossesTest {
+    @SuppressWarnings("ImmutableEnumChecker")
+    enum Case {
+        NEVER_LOOKS(false, Job::append),
+        CATCHES_THE_ERROR(false, Job::lose),
+        LEAVES_IT_IN_ITS_OWN_FUTURE(
+                false, job -> new FutureTask<>(() -> job.fenced().join()).run()),
+        LETS_IT_END_A_THREAD(false, job -> inThread(() -> job.fenced().join())),
+        APPENDS_TO_A_CLOSED_WRITER(false, job -> {
+            job.writer.close();
+            new FutureTask<>(job::append).run();
+        }),
+        ONLY_REOPENS(false, job -> job.lose().open()),
+        READS_THE_OLD_CURSOR(false, job -> job.lose().writer.cursor()),
+        READS_ANOTHER_STREAMS_CURSOR(
+                false, job -> job.lose().client.stream("web.clicks", "other").cursor()),
+        READS_THE_CURSOR_AFTER_APPENDING(false, job -> {
+            TableWriter next = job.lose().open();
+            next.append(ROW);
+            next.cursor();
+            next.async().abandon();
+        }),
+        APPENDS_AFTER_A_RIVAL_HAS_RESUMED(false, job -> {
+            job.open().cursor();
+            job.lose();
+        }),
+        APPENDS_AGAIN_AFTER_RESUMING(false, job -> {
+            job.lose().open().cursor();
+            catchThrowable(job::append);
+        }),
+        ABANDONS(true, job -> job.lose().writer.abandon()),
+        ABANDONS_FIRST(true, job -> {
+            job.writer.abandon();
+            catchThrowable(job::append);
+        }),
+        READS_THE_CURSOR(true, job -> job.lose().open().cursor()),
+        READS_THE_OFFSET_IN_ANOTHER_CLIENT(true, job -> new Job(job.lose().name).writer.nextOffset()),
+        RESUMES_WHILE_THE_BATCH_IS_UNDER_WAY(true, job -> {
+            job.append();
+            job.open().cursor();
+        });
+
+        final boolean settles;
+        final Consumer<Job> story;
+
+        Case(boolean settles, Consumer<Job> story) {
+            this.settles = settles;
+            this.story = story;
+        }
+    }
+
+    @Test
+    void everyLossThatIsNotSettledIsNamedAndFailsTheJvm() throws Exception {
+        String said = run(Job.class, "false");
+
+        for (Case each : Case.values()) {
+            assertThat(said.contains("rows of stream \"" + each + "\""))
+                    .as("%s in %s", each, said)
+                    .isEqualTo(!each.settles);
+        }
+        assertThat(said).contains("abandon()").endsWith("exit 1");
+    }
+
+    @Test
+    void aJobThatSettlesItsLossesExitsWithZero() throws Exception {
+        assertThat(run(Job.class, "true")).doesNotContain("may not be stored").endsWith("exit 0");
+    }
+
+    private static void inThread(Runnable task) {
+        var thread = new Thread(task);
+        thread.start();
+        catchThrowable(thread::join);
+    }
+
+    /** Its node fences every batch, once the story asks for that or has ended. */
+    static final class Job {
+        final CompletableFuture<Reply> answer = new CompletableFuture<>();
+        final Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        final String name;
+        final TableWriter writer;
+
+        Job(String name) {
+            this.name = name;
+            this.writer = open();
+        }
+
+        TableWriter open() {
+            return client.stream("web.clicks", name);
+        }
+
+        CompletableFuture<Long> append() {
+            return writer.append(ROW);
+        }
+
+        CompletableFuture<Long> fenced() {
+            fence();
+            return append();
+        }
+
+        Job lose() {
+            assertThat(catchThrowable(fenced()::join)).hasMessageContaining("fenced");
+            return this;
+        }
+
+        void fence() {
+            answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        }
+
+        public static void main(String[] arguments) {
+            Stream.of(Case.values())
+                    .filter(each -> each.settles || arguments[0].equals("false"))
+                    .forEach(each -> {
+                        var job = new Job(each.name());
+                        each.story.accept(job);
+                        job.fence();
+                    });
+        }
+    }
+}
