@@ -11,23 +11,20 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pytest
 import tidewater
-from pyspark import TaskContext, inheritable_thread_target
+from pyspark import TaskContext
 from pyspark.errors import StreamingQueryException
 from pyspark.sql import DataFrame, DataFrameWriter, SparkSession
-from pyspark.sql.datasource import DataSource, SimpleDataSourceStreamReader
 
 from conftest import running
 from engines import EVERY_TYPE, FULL_ROW, NULL_ROW, ids_of, recipe, rows_of
 from frail import FrailCluster
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, SecuredCluster, wait_for_start, wait_until
-from known import known, the_fault
 from spark_cluster import SETTINGS, Spark
 from test_backup import held_at
 from test_stopped_table_restores import MONDAY, reads_rows, restore
@@ -260,356 +257,123 @@ def test_a_query_whose_folder_was_deleted_stores_nothing_again_unasked(
     assert ids_of(client, "web.anew") == [0, 0]
 
 
-def test_once_in_foreach_batch_takes_one_name_for_many_epochs(
+OTHER_ROWS = "already has the write .* these may be other rows"
+
+
+def test_once_skips_only_the_same_rows_unless_the_text_alone_decides(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster
+) -> None:
+    secured.create("web.same", "id long, other long, tags list<string>")
+    rows = spark.range(4).selectExpr("id", "array(string(id), null) tags")
+
+    for tasks in (1, 2):
+        write(rows.repartition(tasks), once="monday").save("web.same")
+    for changed in (rows.limit(3), rows.union(rows), rows.withColumnRenamed("id", "other")):
+        with pytest.raises(Exception, match=OTHER_ROWS):
+            write(changed, once="monday").save("web.same")
+    write(rows.limit(3), once="monday", **{"other-rows": "skip"}).save("web.same")
+
+    assert ids_of(client, "web.same") == [0, 1, 2, 3]
+
+
+def test_once_takes_the_evidence_that_the_last_release_stored(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster
+) -> None:
+    secured.create("web.earlier", "id long")
+    write(spark.range(1), once="clicks-0").save("web.earlier")
+    [stored] = client.list_transactions("web.earlier")
+    digest = str(stored.cursor).split()[1].partition("/")[0]
+    client.delete_transaction("web.earlier", stored.name)
+    # Release 0.4 kept a digest, after its query's id, only for a batch.
+    for name, cursor in {"each/clicks-{0..9999}": f"AQ== query {digest}", "once/monday": "done"}.items():
+        with client.transaction("web.earlier", f"spark/{name}") as earlier:
+            earlier.commit(cursor=cursor)
+
+    write(spark.range(1), once="clicks-0").save("web.earlier")
+    for text in ("clicks-0", "monday"):
+        with pytest.raises(Exception, match=OTHER_ROWS):
+            write(spark.range(2), once=text).save("web.earlier")
+
+    assert ids_of(client, "web.earlier") == [0]
+
+
+def test_once_in_foreach_batch_takes_one_name_for_many_batches_and_skips_only_the_last(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:
     secured.create("web.each", "id long")
-    (tmp_path / "source").mkdir()
-    for file in range(4):
-        (tmp_path / f"source/{file}.json").write_text('{"id": 0}')
 
-    def store(frame: DataFrame, epoch: int) -> None:
-        write(frame.selectExpr(f"{epoch} id"), once=f"v1-{epoch}").save("web.each")
+    def store(frame: DataFrame, batch: int) -> None:
+        write(frame.selectExpr(f"{batch}L id"), once=f"v1-{batch}").save("web.each")
 
-    def store_twice_or_never(frame: DataFrame, epoch: int) -> None:
-        for _ in range(0 if epoch == 2 else 2):
-            store(frame, epoch)
+    def store_twice_or_never(frame: DataFrame, batch: int) -> None:
+        for _ in range(0 if batch == 2 else 2):
+            store(frame, batch)
 
-    files = spark.readStream.schema("id long").option("maxFilesPerTrigger", 1).json(str(tmp_path / "source"))
-    writer = files.writeStream.foreachBatch(store_twice_or_never).trigger(availableNow=True)
-    writer.start(checkpointLocation=str(tmp_path / "folder")).awaitTermination()
-    assert ids_of(client, "web.each") == [0, 1, 3]
+    run_new_query(spark, tmp_path, store_twice_or_never, batches=4)
     assert len(client.list_transactions("web.each")) == 1
 
-    for epoch in range(4):
-        store(spark.range(1), epoch)
+    for batch in (3, 2):
+        store(spark.range(1), batch)
+    with pytest.raises(Exception, match=OTHER_ROWS):
+        store(spark.range(2), 1)
     assert ids_of(client, "web.each") == [0, 1, 2, 3]
 
 
-def test_once_takes_no_new_querys_batches_for_those_of_one_whose_folder_was_deleted(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.renumbered", "id long")
-
-    def run(number: int) -> None:
-        def store(frame: DataFrame, epoch: int) -> None:
-            write(frame, once=f"clicks-{epoch}").save("web.renumbered")
-
-        (tmp_path / f"source-{number}").mkdir(exist_ok=True)
-        (tmp_path / f"source-{number}/0.json").write_text(json.dumps({"id": number}))
-        files = spark.readStream.schema("id long").json(str(tmp_path / f"source-{number}"))
-        writer = files.writeStream.foreachBatch(store).trigger(availableNow=True)
-        writer.start(checkpointLocation=str(tmp_path / "folder")).awaitTermination()
-
-    run(0)
-    for commit in (tmp_path / "folder/commits").iterdir():
-        commit.unlink()
-    run(0)
-    shutil.rmtree(tmp_path / "folder")
-    with pytest.raises(Exception, match="from another query"):
-        run(1)
-    assert ids_of(client, "web.renumbered") == [0]
-
-    client.delete_transaction("web.renumbered", client.list_transactions("web.renumbered")[0].name)
-    run(1)
-    assert ids_of(client, "web.renumbered") == [0, 1]
-
-
-@pytest.mark.parametrize(
-    "way",
-    [
-        "glued",
-        "dated",
-        "pooled",
-        "inherited",
-        "unrelated",
-        "joined",
-        "followed",
-        "day",
-        pytest.param("hour", marks=known("N724: the id makes a time of day, which a job may repeat on purpose")),
-    ],
-)
-def test_once_knows_a_new_query_however_its_batch_is_written(
+@pytest.mark.parametrize("way", ["new_folder", "one_behind", "timed", "twins", "twice"])
+def test_once_refuses_new_rows_under_a_batchs_stored_text(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, way: str
 ) -> None:
     table = f"web.{way}"
     secured.create(table, "id long")
 
-    texts = {
-        "glued": "clicks_v2{}",
-        "dated": "2027-01-05-{}",
-        "followed": "clicks-{}7",
-        "day": "2027-01-{:02}",
-        "hour": "2027-01-05T{:02}",
-    }
-
-    def store(frame: DataFrame, epoch: int) -> None:
-        if way in texts:
-            return write(frame, once=texts[way].format(epoch)).save(table)
-        if way == "joined":
-            rows = spark.range(2).join(frame, "id")
-        else:
-            rows = frame.select("id") if way == "pooled" else spark.createDataFrame(frame.collect(), "id long")
-        save: Any = write(rows, once=f"clicks-{epoch}").save
+    def store(frame: DataFrame, batch: int) -> None:
+        text = f"2027-01-05T{batch:02}" if way == "timed" else f"clicks-{batch}"
         with ThreadPoolExecutor() as pool:
-            pool.submit(inheritable_thread_target(spark)(save) if way == "inherited" else save, table).result()
+            pool.submit(write(spark.createDataFrame(frame.collect(), "id long"), once=text).save, table).result()
 
-    batches = 2 if way in ("followed", "hour") else 1
-    run_new_query(spark, tmp_path / "first", store, batches)
-    assert ids_of(client, table) == [0] * batches
+    def store_and_go_on(frame: DataFrame, batch: int) -> None:
+        store(frame, batch)
+        if way == "twice":
+            store(frame.selectExpr("id + 1"), batch)
+        elif way == "twins":
+            with ThreadPoolExecutor() as pool:
+                pool.submit(run_new_query, spark, tmp_path / "twin", store, row=1).result()
 
-    failure = ""
-    try:
-        run_new_query(spark, tmp_path / "second", store, row=1)
-    except StreamingQueryException as refusal:
-        failure = str(refusal)
-    with the_fault():
-        assert "from another query" in failure
+    with pytest.raises(StreamingQueryException, match=OTHER_ROWS):
+        run_new_query(spark, tmp_path, store_and_go_on)
+        for lost in ("commits", "offsets", "sources") if way == "one_behind" else ("",):
+            shutil.rmtree(tmp_path / "checkpoint" / lost)
+        run_new_query(spark, tmp_path, store, row=1)
+
+    assert ids_of(client, table) == [0]
 
 
-def test_once_lets_a_new_query_repeat_a_text_without_the_batchs_id(
+def test_once_skips_the_replay_of_a_named_batch_whatever_its_rows(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:
-    secured.create("web.repeated", "id long")
-    texts = ["monday", "2027-01-05", "2027-01-10", "clicks_20270120", "2027-10", "2027-01-05T00:00:00", "week-05"]
-    texts += ["week-15", "2027-01-11", "year=2027/month=01/day=10"]
-    texts += [f"2027-01-05T00:00:00{rest}" for rest in (".000Z", "-08:00", "+0000")]
+    secured.create("web.named", "id long")
+    checkpoint = tmp_path / "checkpoint"
 
-    def store(frame: DataFrame, _: int) -> None:
-        for text in texts:
-            write(frame, once=text).save("web.repeated")
-
-    for row in (0, 1):
-        run_new_query(spark, tmp_path / str(row), store, batches=2, row=row)
-
-    assert ids_of(client, "web.repeated") == [0] * len(texts)
-
-
-def test_once_tells_apart_two_queries_that_are_in_the_same_batch(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    """As under Spark Connect, each write has the outer session, and a thread that tells of no query."""
-    secured.create("web.twins", "id long")
-
-    def store(frame: DataFrame, epoch: int) -> None:
+    def store(frame: DataFrame, batch: int) -> None:
+        named: dict[str, Any] = {"once": f"clicks-{batch}", "batch-id": batch, "checkpoint-folder": str(checkpoint)}
         with ThreadPoolExecutor() as pool:
-            pool.submit(write(spark.range(2).join(frame, "id"), once=f"clicks-{epoch}").save, "web.twins").result()
-
-    def store_and_run_twin(frame: DataFrame, epoch: int) -> None:
-        store(frame, epoch)
-        with ThreadPoolExecutor() as pool:
-            pool.submit(run_new_query, spark, tmp_path / "second", store, row=1).result()
-
-    with pytest.raises(StreamingQueryException, match="from another query"):
-        run_new_query(spark, tmp_path / "first", store_and_run_twin)
-    assert ids_of(client, "web.twins") == [0]
-
-
-def test_once_lets_a_new_query_repeat_any_text_with_the_same_rows(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.same", "id long, tags list<string>")
-    texts = ["run-10", "202701050000", "2027-01-05-10", "2027-01-05_10-30", "year=2027/month=01/day=10", "day-0"]
-
-    def store(tasks: int, _: DataFrame, __: int) -> None:
-        rows = spark.range(4).selectExpr("id", "array(string(id), null) tags").repartition(tasks)
-        for text in texts:
-            write(rows, once=text).save("web.same")
-
-    for tasks in (1, 2):
-        run_new_query(spark, tmp_path / str(tasks), partial(store, tasks))
-
-    assert ids_of(client, "web.same") == sorted([0, 1, 2, 3] * len(texts))
-
-
-def test_once_replays_the_last_batch_but_refuses_a_folder_that_was_put_back(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.rewound", "id long")
-
-    def store(frame: DataFrame, epoch: int) -> None:
-        write(frame, once=f"clicks-{epoch}").save("web.rewound")
+            pool.submit(write(spark.sql("select unix_micros(now()) id"), **named).save, "web.named").result()
 
     run_new_query(spark, tmp_path, store)
-    shutil.copytree(tmp_path / "checkpoint", tmp_path / "copy")
-    run_new_query(spark, tmp_path, store, batches=3)
-    (tmp_path / "checkpoint/commits/2").unlink()
-    (tmp_path / "checkpoint/commits/.2.crc").unlink(missing_ok=True)
-    run_new_query(spark, tmp_path, store, batches=3)
+    shutil.copytree(checkpoint, tmp_path / "copy")
+    run_new_query(spark, tmp_path, store, batches=2)
+    (checkpoint / "commits/1").unlink()
+    (checkpoint / "commits/.1.crc").unlink(missing_ok=True)
+    run_new_query(spark, tmp_path, store, batches=2)
+    assert (checkpoint / "commits/1").exists()
 
-    shutil.rmtree(tmp_path / "checkpoint")
-    (tmp_path / "copy").rename(tmp_path / "checkpoint")
-    with pytest.raises(StreamingQueryException, match="later ones of this query"):
-        run_new_query(spark, tmp_path, store, batches=4)
-    assert ids_of(client, "web.rewound") == [0, 0, 0]
-
-
-@known("N861, N725: nothing tells these from a rightful repeat")
-@pytest.mark.parametrize("way", ["one_behind", "unnamed", "collected_twins"])
-def test_once_stores_or_refuses_new_rows_that_look_like_a_repeat(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, way: str
-) -> None:
-    table = f"web.{way}"
-    secured.create(table, "id long")
-
-    def store(frame: DataFrame, epoch: int) -> None:
-        rows = spark.createDataFrame(frame.collect(), "id long")
-        with ThreadPoolExecutor() as pool:
-            pool.submit(write(rows, once=f"clicks-{epoch}").save, table).result()
-
-    def store_and_run_twin(frame: DataFrame, epoch: int) -> None:
-        store(frame, epoch)
-        with ThreadPoolExecutor() as pool:
-            pool.submit(run_new_query, spark, tmp_path / "twin", store, row=1).result()
-
-    if way == "one_behind":
-        run_new_query(spark, tmp_path, store)
-        for log in ("commits", "offsets", "sources"):
-            shutil.rmtree(tmp_path / "checkpoint" / log)
-    elif way == "unnamed":
-        # Like each write of 0.3, it notes no query.
-        write(spark.range(1), once="clicks-0").save(table)
-
-    try:
-        if way == "collected_twins":
-            run_new_query(spark, tmp_path, store_and_run_twin)
-        else:
-            run_new_query(spark, tmp_path, store, row=1)
-    except StreamingQueryException as refusal:
-        assert "may be other rows" in str(refusal)
-    else:
-        with the_fault():
-            assert ids_of(client, table) == [0, 1]
-
-
-def test_once_takes_no_query_that_waits_for_input_for_the_writer(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.waiting", "id long")
-
-    class OneRow(SimpleDataSourceStreamReader):
-        def initialOffset(self) -> dict[str, int]:
-            return {"rows": 0}
-
-        def read(self, start: dict[str, int]) -> Any:
-            while start["rows"] and not (tmp_path / "done").exists():
-                (tmp_path / "waiting").touch()
-                time.sleep(0.1)
-            return iter([] if start["rows"] else [(0,)]), {"rows": 1}
-
-    class Quiet(DataSource):
-        def simpleStreamReader(self, schema: Any) -> OneRow:
-            return OneRow()
-
-    def store(frame: DataFrame, epoch: int) -> None:
-        rows = spark.createDataFrame(frame.collect(), "id long")
-        with ThreadPoolExecutor() as pool:
-            pool.submit(write(rows, once=f"clicks-{epoch}").save, "web.waiting").result()
-
-    spark.dataSource.register(Quiet)
-    writer = spark.readStream.format("Quiet").schema("id long").load().writeStream.foreachBatch(lambda *_: None)
-    quiet = writer.start(checkpointLocation=str(tmp_path / "quiet"))
-    try:
-        wait_until((tmp_path / "waiting").exists, "the other query's first batch")
-        run_new_query(spark, tmp_path / "first", store)
-        with pytest.raises(StreamingQueryException, match="from another query"):
-            run_new_query(spark, tmp_path / "second", store, row=1)
-    finally:
-        (tmp_path / "done").touch()
-        quiet.stop()
-    assert ids_of(client, "web.waiting") == [0]
-
-
-@known("N913: with no sign of its own query, a write may be any busy query's")
-def test_once_lets_a_job_repeat_itself_with_other_rows_beside_a_busy_query(
-    spark: SparkSession, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.beside_busy", "id long")
-    refusals: list[str] = []
-
-    # Its thread is older than the queries, and so has none of their properties.
-    with ThreadPoolExecutor(1) as job:
-        job.submit(lambda: None).result()
-
-        def backfill(row: int) -> None:
-            write(spark.range(row, row + 1), once="backfill-10").save("web.beside_busy")
-
-        def meanwhile(row: int, _frame: DataFrame, _epoch: int) -> None:
-            if failure := job.submit(backfill, row).exception():
-                refusals.append(str(failure))
-
-        run_new_query(spark, tmp_path / "first", partial(meanwhile, 0))
-        assert refusals == []
-        run_new_query(spark, tmp_path / "second", partial(meanwhile, 1))
-
-    assert all("from another query" in refusal for refusal in refusals)
-    with the_fault():
-        assert refusals == []
-
-
-def test_once_takes_no_query_that_made_a_lookup_for_the_writer(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.looked_up", "id long")
-    lookups: list[DataFrame] = []
-
-    def store(frame: DataFrame, epoch: int) -> None:
-        write(lookups[0].join(frame, "id"), once=f"clicks-{epoch}").save("web.looked_up")
-
-    (tmp_path / "lookup").mkdir()
-    (tmp_path / "lookup/0.json").write_text('{"id": 0}\n{"id": 1}')
-    files = spark.readStream.schema("id long").json(str(tmp_path / "lookup"))
-    writer = files.writeStream.foreachBatch(lambda frame, _: lookups.append(frame.localCheckpoint()))
-    other = writer.start(checkpointLocation=str(tmp_path / "other"))
-    try:
-        other.processAllAvailable()
-        run_new_query(spark, tmp_path / "first", store)
-        with pytest.raises(StreamingQueryException, match="from another query"):
-            run_new_query(spark, tmp_path / "second", store, row=1)
-    finally:
-        other.stop()
-    assert ids_of(client, "web.looked_up") == [0]
-
-
-def test_once_gives_a_batch_to_the_query_that_stored_it_after_an_equal_first_one(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.succeeded", "id long")
-
-    def store(frame: DataFrame, epoch: int) -> None:
-        write(frame.selectExpr(f"id + {epoch} * unix_micros(now()) id"), once=f"clicks-{epoch}").save("web.succeeded")
-
-    run_new_query(spark, tmp_path / "first", store)
-    run_new_query(spark, tmp_path / "second", store, batches=2)
-    (tmp_path / "second/checkpoint/commits/1").unlink()
-    (tmp_path / "second/checkpoint/commits/.1.crc").unlink(missing_ok=True)
-    run_new_query(spark, tmp_path / "second", store, batches=2)
-
-    with pytest.raises(StreamingQueryException, match="from another query"):
-        run_new_query(spark, tmp_path / "first", store, batches=2, row=1)
-    assert len(ids_of(client, "web.succeeded")) == 2
-
-
-def test_once_lets_a_pool_replay_a_batch_and_a_job_repeat_itself_beside_other_queries(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
-) -> None:
-    secured.create("web.beside", "id long")
-
-    def store_from_pool(*texts: str) -> None:
-        with ThreadPoolExecutor() as pool:
-            for text in texts:
-                pool.submit(write(spark.range(1), once=text).save, "web.beside").result()
-
-    def own_query(*_: object) -> None:
-        run_new_query(spark, tmp_path / "own", lambda _, epoch: store_from_pool(f"clicks-{epoch}", "2027-01-10"))
-
-    run_new_query(spark, tmp_path / "first", own_query)
-    for commit in (tmp_path / "own/checkpoint/commits").iterdir():
-        commit.unlink()
-    run_new_query(spark, tmp_path / "second", own_query)
-    store_from_pool("clicks-0")
-
-    assert ids_of(client, "web.beside") == [0, 0]
+    # The copy has not begun the second batch, so that would cover other input now.
+    shutil.rmtree(checkpoint)
+    (tmp_path / "copy").rename(checkpoint)
+    with pytest.raises(StreamingQueryException, match=OTHER_ROWS):
+        run_new_query(spark, tmp_path, store, batches=3)
+    assert len(ids_of(client, "web.named")) == 2
+    assert len(client.list_transactions("web.named")) == 1
 
 
 def run_new_query(
@@ -815,6 +579,11 @@ def test_every_type_by_name(spark: SparkSession, client: tidewater.Client, secur
         ("id", {"tokn": "x"}, 'there is no option "tokn"'),
         ("id", {"token": "wrong-0123456789abcdef"}, "TidewaterException: .*token"),
         ("id", {"once": ""}, "the option once is empty"),
+        ("id", {"other-rows": "skip"}, "the option once is missing"),
+        ("id", {"once": "a", "other-rows": "yes"}, "is fail or skip"),
+        ("id", {"once": "a-11", "batch-id": "1"}, "must hold the number in batch-id"),
+        ("id", {"once": "a-1", "checkpoint-folder": "none"}, "needs the option batch-id"),
+        ("id", {"once": "a-1", "batch-id": "1", "checkpoint-folder": "none"}, "has no file offsets/1"),
         ("id", {"mode": "overwrite"}, "set the option replace"),
         ("id", {"replace": "id > 0"}, "needs the mode overwrite"),
     ],

@@ -16,7 +16,6 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableWithLineage;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
-import org.jspecify.annotations.Nullable;
 
 /** The one operator that joins all the writers' outputs into a numbered commit for each checkpoint. */
 final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
@@ -25,9 +24,7 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
 
     private final Target target;
     private final boolean allowRewind;
-
-    // A job that release 0.3 submitted gives these two as null and false, and has its job and name already.
-    private final @Nullable String graph;
+    private final String graph;
     private final boolean withoutCheckpoints;
 
     private final List<TaskOutput> outputs = new ArrayList<>();
@@ -53,10 +50,8 @@ final class Gatherer extends AbstractStreamOperator<CommittableMessage<Commit>>
         lastCommit = context.getOperatorStateStore()
                 .getListState(new ListStateDescriptor<>(
                         "table-name-number", Types.TUPLE(Types.STRING, Types.STRING, Types.LONG)));
-        if (graph != null) {
-            job = graph + "-" + getRuntimeContext().getJobInfo().getJobId();
-            name = "flink/" + job;
-        }
+        job = graph + "-" + getRuntimeContext().getJobInfo().getJobId();
+        name = "flink/" + job;
         boolean restored = false;
         for (Tuple3<String, String, Long> saved : lastCommit.get()) {
             if (saved.f0.equals(target.table())) {

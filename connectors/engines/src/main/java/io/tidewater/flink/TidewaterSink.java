@@ -7,13 +7,10 @@ import io.tidewater.client.stream.NamedRows;
 import io.tidewater.engine.Rows;
 import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
-import java.io.IOException;
-import java.io.ObjectInputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import org.apache.flink.api.common.RuntimeExecutionMode;
@@ -67,7 +64,7 @@ public final class TidewaterSink<T>
     private final boolean hasUid;
 
     /** The names of the graphs that it is part of. Flink copies the sink to its tasks only once a graph is built. */
-    private List<String> graphs = new ArrayList<>();
+    private final List<String> graphs = new ArrayList<>();
 
     TidewaterSink(Map<String, String> options, SerializableSupplier<Rows.Factory<? super T>> rows, boolean hasUid) {
         String rewind = options.getOrDefault(ALLOW_REWIND, "false");
@@ -78,12 +75,6 @@ public final class TidewaterSink<T>
         this.allowRewind = Boolean.parseBoolean(rewind);
         this.rows = rows;
         this.hasUid = hasUid;
-    }
-
-    /** A job that release 0.3 submitted has no such list, and comes here when a TaskManager restarts with this jar. */
-    private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
-        in.defaultReadObject();
-        graphs = Objects.requireNonNullElseGet(graphs, ArrayList::new);
     }
 
     /** {@code toRow} gives a record's values by column name, as the Java client takes them. */

@@ -1,5 +1,6 @@
 package io.tidewater.spark;
 
+import java.util.List;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
@@ -18,12 +19,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits the output of one attempt of each task. Spark sees the rows through the catalog as soon as the write returns.
  *
- * @param once a text, with which at most one write is ever stored
+ * @param once is null unless the write must be stored only once, however often its job runs
  */
 record BatchCommit(
         Target target,
         Columns columns,
-        @Nullable String once,
+        @Nullable Once once,
         @Nullable String replace) implements BatchWrite {
     private static final Logger LOG = LoggerFactory.getLogger(BatchCommit.class);
 
@@ -55,10 +56,10 @@ record BatchCommit(
         }
     }
 
-    private void commitOnce(Tidewater client, String text, WriterCommitMessage[] messages) {
-        RunningEpoch.Found epochs = RunningEpoch.find(text);
-        Once note = Once.of(text, epochs.own());
-        String digest = Long.toHexString(Tasks.digest(messages) + Objects.hash(text, replace));
+    private void commitOnce(Tidewater client, Once write, WriterCommitMessage[] messages) {
+        OnceNote note = write.note();
+        long digest = Tasks.digest(messages);
+        List<String> evidence = write.evidence(digest, columns.frame(), replace);
         // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
         var holder = new Holder(client, target.table(), note.name());
         var cursors = new HashMap<String, String>();
@@ -69,23 +70,20 @@ record BatchCommit(
         }
         // The held cursor is the one that the commit replaces.
         cursors.compute(note.name(), (name, listed) -> holder.cursor());
-        Once earlier = Once.find(text, cursors).orElse(null);
+        OnceNote earlier = OnceNote.find(write.text(), cursors).orElse(null);
         if (earlier == null) {
             holder.publish(
                     Tasks.outputs(messages),
-                    note.addedTo(holder.cursor(), text, digest, epochs.possible()),
+                    note.addedTo(holder.cursor(), evidence),
                     columns.checked(replace, holder.table()));
-        } else if (earlier.isFromAnotherQuery(text, digest, cursors, epochs.possible())) {
-            throw Target.refusal(target + " has the write \"" + text + "\" from another query, as after its"
-                    + " checkpoint folder was deleted, so these may be other rows. To store them, change the"
-                    + " text, or delete the transaction " + earlier.name());
-        } else if (note.isOvertaken(text, holder.cursor(), epochs.possible())) {
-            throw Target.refusal(target + " has the write \"" + text + "\" and later ones of this query, as after its"
-                    + " checkpoint folder was put back, so these may be other rows. To store them, change the"
-                    + " text, or delete the transaction " + note.name());
-        } else {
-            LOG.warn("{} already has the write \"{}\", so this one is not stored", target, text);
+            return;
         }
+        List<String> stored = OnceNote.evidenceIn(Objects.requireNonNull(cursors.get(earlier.name())));
+        boolean isRepeat = evidence.stream().anyMatch(stored::contains) || stored.contains(write.digestOf(digest, replace));
+        if (!isRepeat && !write.skipsOtherRows()) {
+            throw write.refusal(target, earlier);
+        }
+        LOG.warn("{} already has the write \"{}\", so this one is not stored", target, write.text());
     }
 
     /** Failing here would have the caller write stored rows again. */

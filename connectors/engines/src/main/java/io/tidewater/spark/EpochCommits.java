@@ -3,14 +3,8 @@ package io.tidewater.spark;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
@@ -30,8 +24,6 @@ record EpochCommits(Target target, Columns columns, String name, Map<String, Str
     static final String FOLDER = "checkpointlocation";
     static final String QUERY_NAME = "queryname";
 
-    private record Origin(String input, String folder) {}
-
     @Override
     public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
         if (Boolean.parseBoolean(SparkSession.active().sparkContext().getLocalProperty("__is_continuous_processing"))) {
@@ -49,7 +41,7 @@ record EpochCommits(Target target, Columns columns, String name, Map<String, Str
     /** Spark replays only its last epoch with the same input. An epoch from further back would cover other rows than it did. */
     @Override
     public void commit(long epoch, WriterCommitMessage[] messages) {
-        Origin origin = originOf(epoch);
+        EpochOrigin origin = originOf(epoch);
         String replace = options.get(SparkWrite.REPLACE);
         boolean accepted = Long.toString(epoch).equals(options.get(ACCEPT_EPOCH));
         try (Tidewater client = target.connect()) {
@@ -74,7 +66,7 @@ record EpochCommits(Target target, Columns columns, String name, Map<String, Str
     }
 
     /** A query whose folder was deleted has a new id, and starts its input over. */
-    private void refuseUsedFolder(Tidewater client, Origin origin) {
+    private void refuseUsedFolder(Tidewater client, EpochOrigin origin) {
         for (var earlier : client.listTransactions(target.table())) {
             if (String.valueOf(earlier.cursor()).endsWith(" " + origin.folder())) {
                 throw Target.refusal(
@@ -93,32 +85,16 @@ record EpochCommits(Target target, Columns columns, String name, Map<String, Str
                 + (stored > epoch ? "store rows twice" : "leave rows out");
     }
 
-    /**
-     * Spark fixes an epoch's offsets and its time in a file before it runs it. A replay uses that file, whereas a copy of the
-     * folder, or one that has lost the file, writes another. Spark gives a sink no other way to tell these apart.
-     *
-     * @return null if Spark has drawn the folder's name, and so will not use it again
-     */
-    private @Nullable Origin originOf(long epoch) {
-        SparkSession spark = SparkSession.active();
+    /** Gives null if Spark has drawn the folder's name, and so will not use it again. */
+    private @Nullable EpochOrigin originOf(long epoch) {
         String folder = options.get(FOLDER);
-        String shared = spark.conf().get("spark.sql.streaming.checkpointLocation", null);
-        if (folder == null && (shared == null || !options.containsKey(QUERY_NAME))) {
-            return null;
+        if (folder != null) {
+            return EpochOrigin.read(folder, epoch);
         }
-        Path path = folder == null ? new Path(shared, options.get(QUERY_NAME)) : new Path(folder);
-        try {
-            FileSystem files = path.getFileSystem(spark.sessionState().newHadoopConf());
-            try (InputStream in = files.open(new Path(path, "offsets/" + epoch))) {
-                return new Origin(
-                        UUID.nameUUIDFromBytes(in.readAllBytes()).toString(),
-                        UUID.nameUUIDFromBytes(
-                                        files.makeQualified(path).toString().getBytes(StandardCharsets.UTF_8))
-                                .toString());
-            }
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+        String shared = SparkSession.active().conf().get("spark.sql.streaming.checkpointLocation", null);
+        return shared == null || !options.containsKey(QUERY_NAME)
+                ? null
+                : EpochOrigin.read(new Path(shared, options.get(QUERY_NAME)).toString(), epoch);
     }
 
     /** Parts that nobody commits expire. */

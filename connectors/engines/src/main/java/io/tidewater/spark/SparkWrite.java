@@ -22,7 +22,6 @@ record SparkWrite(
         Map<String, String> options,
         boolean overwrites)
         implements SupportsTruncate, Write {
-    static final String ONCE = "once";
     static final String REPLACE = "replace";
 
     @Override
@@ -57,18 +56,14 @@ record SparkWrite(
 
     @Override
     public BatchWrite toBatch() {
-        String once = options.get(ONCE);
-        // As from a variable that is not set. Every write but the first would be skipped.
-        if (once != null && once.isBlank()) {
-            throw Target.refusal("the option once is empty. Give it a text that names this write");
-        }
+        Once once = Once.of(options);
         return new BatchCommit(target, matchColumns(), once, options.get(REPLACE));
     }
 
     @Override
     public StreamingWrite toStreaming() {
-        if (options.get(ONCE) != null) {
-            throw Target.refusal("leave out the option once, since a query stores each epoch once anyway");
+        if (Once.OPTIONS.stream().anyMatch(options::containsKey)) {
+            throw Target.refusal("leave out the option once and those that go with it, since a query stores each epoch once anyway");
         }
         return new EpochCommits(target, matchColumns(), "spark/" + info.queryId(), options);
     }

@@ -1,5 +1,6 @@
 package io.tidewater.spark;
 
+import java.util.ArrayList;
 import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.Target;
 import java.util.HashMap;
@@ -56,7 +57,9 @@ public final class TidewaterFormat implements DataSourceRegister, SessionConfigS
         }
         var own = new HashMap<>(options);
         own.keySet().removeAll(SPARKS_OWN);
-        Target target = Target.of(own, List.of(SparkWrite.ONCE, SparkWrite.REPLACE, EpochCommits.ACCEPT_EPOCH));
+        var known = new ArrayList<>(Once.OPTIONS);
+        known.addAll(List.of(SparkWrite.REPLACE, EpochCommits.ACCEPT_EPOCH));
+        Target target = Target.of(own, known);
         // Spark prints what holds these in its plans and errors.
         options.remove("token");
         return new Destination(target, new AtomicReference<>(), schema, options);
