@@ -13,7 +13,7 @@ from conftest import running
 from engines import ENGINES_JAR, EVERY_TYPE, FULL_ROW, NULL_ROW, QUICK_JVM, ids_of, recipe, rows_of
 from flink_cluster import Flink, JobFailed
 from harness import CLEAN_ENV, JDK_17, PATIENCE_S, SecuredCluster, wait_until
-from releases import FORMAT_3, release
+from releases import LAST, release
 
 # The tests take every checkpoint but the last themselves.
 CHECKPOINTS: dict[str, object] = {
@@ -308,7 +308,7 @@ def test_a_job_that_the_last_release_submitted_runs_on_this_ones_jar(
     clicks = Clicks(flink, client, "web.upgraded", tmp_path)
     options = {"url": secured.env["TIDEWATER_URL"], "table": "web.upgraded", "allow-rewind": "true"}
     restarts = {"restart-strategy.type": "fixed-delay", "restart-strategy.fixed-delay.attempts": 100}
-    old = flink.start_client_of(release(FORMAT_3))
+    old = flink.start_client_of(release(LAST))
     job = flink.submit(CHECKPOINTS | restarts, old, folder=clicks.folder, marks=clicks.marks, options=options)
     clicks.send()
     clicks.store(job)

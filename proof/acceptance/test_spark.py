@@ -391,7 +391,7 @@ def test_once_does_not_take_a_half_restored_table_for_one_that_has_the_write(
     spark: SparkSession, frail: FrailCluster
 ) -> None:
     def store() -> None:
-        write(spark.range(0), url=frail.urls[0], once="monday").save("shop.orders")
+        write(spark.range(0), url=frail.urls[0], once="monday", **{"other-rows": "skip"}).save("shop.orders")
 
     frail.start_nodes()
     frail.run("table", "create", "shop.orders", "--columns", "id long")

@@ -1,11 +1,11 @@
 package io.tidewater.spark;
 
-import java.util.List;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.Tidewater;
 import io.tidewater.engine.Holder;
 import io.tidewater.engine.Target;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.apache.spark.sql.connector.write.BatchWrite;
@@ -79,7 +79,8 @@ record BatchCommit(
             return;
         }
         List<String> stored = OnceNote.evidenceIn(Objects.requireNonNull(cursors.get(earlier.name())));
-        boolean isRepeat = evidence.stream().anyMatch(stored::contains) || stored.contains(write.digestOf(digest, replace));
+        boolean isRepeat =
+                evidence.stream().anyMatch(stored::contains) || stored.contains(write.digestOf(digest, replace));
         if (!isRepeat && !write.skipsOtherRows()) {
             throw write.refusal(target, earlier);
         }

@@ -18,11 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointFolder the folder of that batch's query, if the caller has named it
  * @param skipsOtherRows whether the text alone decides
  */
-record Once(
-        String text,
-        @Nullable String batchId,
-        @Nullable String checkpointFolder,
-        boolean skipsOtherRows) {
+record Once(String text, @Nullable String batchId, @Nullable String checkpointFolder, boolean skipsOtherRows) {
     private static final String ONCE = "once";
     private static final String BATCH_ID = "batch-id";
     private static final String FOLDER = "checkpoint-folder";
@@ -69,9 +65,11 @@ record Once(
      */
     List<String> evidence(long rowsDigest, StructType columns, @Nullable String replace) {
         var words = new ArrayList<String>();
-        words.add(digestOf(rowsDigest, replace) + "/" + Integer.toHexString(columns.catalogString().hashCode()));
+        words.add(digestOf(rowsDigest, replace) + "/"
+                + Integer.toHexString(columns.catalogString().hashCode()));
         if (checkpointFolder != null && batchId != null) {
-            words.add(EpochOrigin.read(checkpointFolder, Long.parseLong(batchId)).input());
+            words.add(
+                    EpochOrigin.read(checkpointFolder, Long.parseLong(batchId)).input());
         }
         return words;
     }

@@ -63,7 +63,8 @@ record SparkWrite(
     @Override
     public StreamingWrite toStreaming() {
         if (Once.OPTIONS.stream().anyMatch(options::containsKey)) {
-            throw Target.refusal("leave out the option once and those that go with it, since a query stores each epoch once anyway");
+            throw Target.refusal(
+                    "leave out the option once and those that go with it, since a query stores each epoch once anyway");
         }
         return new EpochCommits(target, matchColumns(), "spark/" + info.queryId(), options);
     }

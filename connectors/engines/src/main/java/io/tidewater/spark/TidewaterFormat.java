@@ -1,8 +1,8 @@
 package io.tidewater.spark;
 
-import java.util.ArrayList;
 import io.tidewater.engine.OpenNames;
 import io.tidewater.engine.Target;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
