@@ -42,7 +42,8 @@ class LayersTest {
             core.pool              | core.workers
 
             core.shard.state       | core.log
-            core.shard.context     | core.shard.state core.lease
+            core.loss              | core.shard.state
+            core.shard.context     | core.loss core.lease
             core.shard.pack        | core.shard.context
             core.shard.deletion    | core.shard.context
             core.scan              | core.shard.state core.pack
@@ -54,7 +55,7 @@ class LayersTest {
             core.shard.calls       | core.shard.ingest core.shard.deletion core.shard.definition core.arrival
             core.shard             | core.shard.calls
 
-            core.control           | core.log
+            core.control           | core.loss
             core.node              | core.shard core.pool core.control core.connection
 
             lake                   | core.rows parquet

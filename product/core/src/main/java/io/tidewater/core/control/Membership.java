@@ -11,7 +11,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Heartbeat;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.protocol.routing.Transport;

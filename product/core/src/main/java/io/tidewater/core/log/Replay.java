@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,12 +54,12 @@ public final class Replay<S extends LogState> {
     }
 
     /** The log of one of the shard's ancestors ends without the split that would make it. */
-    static final class Unsplit extends TidewaterException {
+    public static final class Unsplit extends TidewaterException {
         private static final long serialVersionUID = 1;
 
-        final transient ShardId ancestor;
+        public final transient ShardId ancestor;
 
-        Unsplit(ShardId ancestor) {
+        public Unsplit(ShardId ancestor) {
             super(ErrorCode.UNAVAILABLE, "the log of shard " + ancestor + " holds no split");
             this.ancestor = ancestor;
         }
@@ -199,7 +198,7 @@ public final class Replay<S extends LogState> {
     }
 
     /** Whether the store still has what the link at the replay's end was built on. A restore frees its position too. */
-    CompletableFuture<Boolean> isFounded(Result<S> claimed) {
+    public CompletableFuture<Boolean> isFounded(Result<S> claimed) {
         S state = claimed.state();
         long start = claimed.snapshotPosition();
         LogPlace link = state.chain().placeOf(state.position());
@@ -224,7 +223,7 @@ public final class Replay<S extends LogState> {
     }
 
     /** The position of the split that the shard's log ends with, if that can be seen without a replay. */
-    CompletableFuture<Optional<Long>> findSplit(ShardId shard) {
+    public CompletableFuture<Optional<Long>> findSplit(ShardId shard) {
         // The last snapshot of a split shard lies one position past the split.
         return snapshots
                 .in(LogFolder.firstOf(shard))
@@ -242,18 +241,8 @@ public final class Replay<S extends LogState> {
     }
 
     /** Whether the shard's newest snapshot lies in another bucket than the one in which its log began. */
-    CompletableFuture<Boolean> hasMoved(ShardId shard) {
+    public CompletableFuture<Boolean> hasMoved(ShardId shard) {
         return snapshots.in(LogFolder.firstOf(shard)).thenApply(Snapshots.Newest::isElsewhere);
-    }
-
-    /** Where a split shard's history ends, by a replay. Fails as {@link Unsplit} if it has not split. */
-    CompletableFuture<Long> requireSplit(ShardId shard) {
-        return load(shard).thenApply(result -> {
-            if (!result.state().isSplit()) {
-                throw new Unsplit(shard);
-            }
-            return result.state().position();
-        });
     }
 
     private CompletableFuture<Optional<byte[]>> peek(String key) {
@@ -282,7 +271,7 @@ public final class Replay<S extends LogState> {
                                     ErrorCode.CORRUPT,
                                     torn.getMessage() + ", and no snapshot in "
                                             + torn.folders.getLast().snapshots() + " covers it. "
-                                            + Takeover.AFTER_A_LOSS);
+                                            + LossGuard.ADVICE);
                         }
                         return retry(shard, now, attempt);
                     });
@@ -297,34 +286,8 @@ public final class Replay<S extends LogState> {
         return load(child, List.of(), attempt + 1);
     }
 
-    /**
-     * Gives what was loaded, unless the ancestor's log has passed the position that the shard had reached. Then the shard
-     * starts afresh if the ancestor has split since, and is {@link Unsplit} if not. An unreadable ancestor shows nothing.
-     *
-     * @param splitAt is told where the ancestor's log ends, if it has split
-     */
-    CompletableFuture<Result<S>> checkDescent(
-            ShardId shard, long position, ShardId ancestor, CompletableFuture<Result<S>> loaded, LongConsumer splitAt) {
-        return load(ancestor)
-                .handle((result, failure) -> {
-                    if (failure == null && result.state().isSplit()) {
-                        splitAt.accept(result.state().position());
-                    }
-                    if (failure != null || result.state().position() <= position) {
-                        return loaded;
-                    }
-                    if (!result.state().isSplit()) {
-                        throw new Unsplit(ancestor);
-                    }
-                    boolean isParent = shard.parent(roots).orElseThrow().equals(ancestor);
-                    Snapshot last = result.state().snapshot();
-                    return isParent && last.canPassOn() ? inherit(shard, last) : loaded;
-                })
-                .thenCompose(checked -> checked);
-    }
-
-    /** Nearest first. */
-    List<ShardId> ancestorsOf(ShardId shard) {
+    /** The shards from which this one has split, nearest first. */
+    public List<ShardId> ancestorsOf(ShardId shard) {
         return Stream.iterate(
                         shard.parent(roots),
                         Optional::isPresent,

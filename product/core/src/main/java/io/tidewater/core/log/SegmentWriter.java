@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the objects of one segment, several at a time, and says in order which of them <i>count</i>. An object counts once it
- * and all before it are stored, and the {@link RollbackDetector} has found those still there. Runs on the loop.
+ * and all before it are stored, and the {@link LossGuard} has found those still there. Runs on the loop.
  */
 final class SegmentWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLog.class);
@@ -71,7 +71,7 @@ final class SegmentWriter {
 
     private final Environment env;
     private final LogFolder folder;
-    private final RollbackDetector detector;
+    private final LossGuard.OfSegment checks;
     private final Listener listener;
     private final Deque<Slot> slots = new ArrayDeque<>();
     private long nextUnsent;
@@ -86,10 +86,10 @@ final class SegmentWriter {
     private boolean stopped;
 
     /** The state ends with the link to this segment. */
-    SegmentWriter(Environment env, LogState state, Listener listener) {
+    SegmentWriter(Environment env, LogState state, LossGuard guard, Listener listener) {
         this.env = env;
         this.folder = state.folder();
-        this.detector = new RollbackDetector(env, state);
+        this.checks = guard.beginSegment(state);
         this.listener = listener;
         this.storedThrough = state.position();
         this.nextUnsent = storedThrough + 1;
@@ -132,7 +132,7 @@ final class SegmentWriter {
     CompletableFuture<Boolean> endsBefore(String key) {
         return env.loop()
                 .resume(env.store().peek(key, 0, 1))
-                .thenCombine(detector.check(0), (next, _) -> next.isEmpty())
+                .thenCombine(checks.check(0), (next, _) -> next.isEmpty())
                 .exceptionally(_ -> false);
     }
 
@@ -180,7 +180,7 @@ final class SegmentWriter {
                 if (each.stored.leaves()) {
                     look();
                 } else {
-                    detector.stored(each.stored.object(), each.stored.bytes().resultNow());
+                    checks.stored(each.stored.object(), each.stored.bytes().resultNow());
                     storedThrough++;
                 }
             }
@@ -196,7 +196,7 @@ final class SegmentWriter {
         if (!looking) {
             looking = true;
             after(
-                    RollbackDetector.requireNoSuccessor(env.store(), folder, storedThrough),
+                    LaterOwner.requireNone(env.store(), folder, storedThrough),
                     _ -> {
                         looked = true;
                         count();
@@ -244,7 +244,7 @@ final class SegmentWriter {
         // A write that was slow may have waited out the very outage in which the bucket was put back.
         return slot.checkedNanos == null
                 || (slot.stored != null
-                        && env.loop().nanoTime() - slot.checkedNanos >= RollbackDetector.INTERVAL.toNanos());
+                        && env.loop().nanoTime() - slot.checkedNanos >= LossGuard.OfSegment.INTERVAL.toNanos());
     }
 
     /** One check serves every position that has been sent, and has only stored ones before it. */
@@ -265,7 +265,7 @@ final class SegmentWriter {
             checking = false;
             count();
         };
-        detector.check(served.getLast().writes.getFirst().object().countedWhenSent())
+        checks.check(served.getLast().writes.getFirst().object().countedWhenSent())
                 .handle((_, failure) -> conclude(
                         failure,
                         () -> {
@@ -291,7 +291,7 @@ final class SegmentWriter {
         }
         if (failure == null) {
             then.run();
-        } else if (TidewaterException.from(failure) instanceof RollbackDetector.Broken broken) {
+        } else if (TidewaterException.from(failure) instanceof BrokenLog broken) {
             listener.lost(String.valueOf(broken.getMessage()));
         } else {
             LOG.warn(

@@ -94,6 +94,7 @@ public final class ShardLog {
 
     private final LogState state;
     private final Environment env;
+    private final LossGuard guard;
     private final Counters counters;
     private final Duration retention;
     private final Supplier<Duration> gather;
@@ -126,11 +127,18 @@ public final class ShardLog {
     private long sentNanos;
     private long nextSendNanos;
 
-    public ShardLog(LogState state, Environment env, Counters counters, Duration retention, Supplier<Duration> gather) {
+    public ShardLog(
+            LogState state,
+            Environment env,
+            LossGuard guard,
+            Counters counters,
+            Duration retention,
+            Supplier<Duration> gather) {
         this.state = state;
         this.env = env;
+        this.guard = guard;
         this.counters = counters;
-        this.segment = new SegmentWriter(env, state, new Progress());
+        this.segment = new SegmentWriter(env, state, guard, new Progress());
         this.bucket = state.folder().numberAmong(env.store().buckets());
         this.retention = retention;
         // After a hand-over the link's date is by another node's clock.
@@ -519,7 +527,7 @@ public final class ShardLog {
             bucket = state.folder().numberAmong(env.store().buckets());
             LOG.info("the log of shard {} has moved from bucket number {} to {}", state.shard(), from, bucket);
             counters.increment(Counters.Count.LOG_MOVES);
-            segment = new SegmentWriter(env, state, this);
+            segment = new SegmentWriter(env, state, guard, this);
             sending.forEach(ShardLog.this::send);
             afterEachObject.forEach(Runnable::run);
             afterEachMove.forEach(Runnable::run);

@@ -1,14 +1,10 @@
 package io.tidewater.core.log;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Chain;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.LogFolder;
-import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
-import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
@@ -48,13 +44,15 @@ public final class Trimmer {
     }
 
     private final Environment env;
+    private final LossGuard guard;
     private final Counters counters;
     private @Nullable LogFolder trimmedFolder;
     private long trimmedThrough;
     private boolean searchedWhole;
 
-    public Trimmer(Environment env, Counters counters) {
+    public Trimmer(Environment env, LossGuard guard, Counters counters) {
         this.env = env;
+        this.guard = guard;
         this.counters = counters;
     }
 
@@ -67,7 +65,7 @@ public final class Trimmer {
         var cut = Cut.of(snapshot.shard(), snapshot.position(), snapshot.chain(), snapshot.fences());
         long recent = trimmedThrough - LOOK_BACK;
         boolean stayed = folder.equals(trimmedFolder);
-        CompletableFuture<Void> done = requireLog(snapshot)
+        CompletableFuture<Void> done = guard.beforeSnapshot(snapshot)
                 .thenApplyAsync(_ -> snapshot.encode(), env.chores())
                 .thenCompose(bytes -> LevelGate.pass(env, bytes))
                 .thenCompose(bytes -> env.store().upload(snapshot.key(), bytes))
@@ -103,22 +101,9 @@ public final class Trimmer {
         return findSpent(folder, cut, 0)
                 .thenCompose(spent -> spent.stream().allMatch(LogFolder::isMarker)
                         ? Futures.done()
-                        : requireSnapshot(cut)
+                        : guard.beforeTrimmingElsewhere(cut.folder(), cut.position())
                                 .thenCompose(_ -> store.upload(folder.marker(cut.position()), new byte[0]))
                                 .thenCompose(_ -> delete(spent)));
-    }
-
-    /** If the snapshot's bucket has been wound back, what the others hold is all that is left. */
-    private CompletableFuture<Void> requireSnapshot(Cut cut) {
-        LogFolder folder = cut.folder();
-        return env.store()
-                .list(folder.snapshots(), folder.snapshotsAfter(cut.position() - 1), 1)
-                .thenAccept(found -> {
-                    if (found.isEmpty()) {
-                        throw new TidewaterException(
-                                ErrorCode.CORRUPT, "the store has lost " + folder.snapshot(cut.position()));
-                    }
-                });
     }
 
     /** Whether any of what the snapshot at this position makes needless is still stored in its folder. */
@@ -130,29 +115,6 @@ public final class Trimmer {
                 .thenCombine(
                         env.store().list(folder.snapshots(), folder.snapshot(from), 1),
                         (log, oldest) -> !cut.spent(log, oldest).isEmpty());
-    }
-
-    /**
-     * In a bucket that has been wound back, a snapshot would hide the loss, and name objects that are gone. If another owner
-     * has filled the position since, it would replace that owner's rows too.
-     */
-    private CompletableFuture<?> requireLog(Snapshot snapshot) {
-        if (snapshot.split()) {
-            return Futures.done();
-        }
-        LogPlace place = snapshot.chain().placeOf(snapshot.position());
-        String key = place.keyIn(snapshot.shard().name());
-        return env.store()
-                .find(key)
-                .thenApplyAsync(
-                        found -> found.map(bytes -> LogObject.decode(key, bytes))
-                                .filter(stored -> stored.epoch() == snapshot.epoch()
-                                        && stored.writtenAtMillis() == snapshot.writtenAtMillis()),
-                        env.chores())
-                .thenCompose(own -> own.isPresent()
-                        ? Futures.done()
-                        : RollbackDetector.requireTrimmed(
-                                env.store(), snapshot.shard().name(), place, snapshot.position()));
     }
 
     /** Once for each owner, for what landed later still. It may take minutes, so nothing waits for it. */

@@ -13,6 +13,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.log.PhaseClock;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ReplayMemory;
 import io.tidewater.core.log.Takeover;
@@ -20,6 +21,7 @@ import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Stalls;
+import io.tidewater.core.runtime.TakeoverPhase;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
 import io.tidewater.core.shard.state.ShardState;
@@ -207,7 +209,7 @@ final class Claims {
 
     /** Starts taking the shard, unless it is here already. */
     void take(ShardId id) {
-        take(id, takeover -> takeover.runFrom(readLog(id)));
+        take(id, takeover -> takeover.load(readLog(id)));
     }
 
     /** The same for a shard that is still served. Calls for it wait here once the takeover begins, so the log is read first. */
@@ -302,11 +304,12 @@ final class Claims {
     }
 
     private void attempt(ShardId id, Start start) {
-        long began = loop.nanoTime();
+        var clock = new PhaseClock(loop, node.counters());
         var takeover = new Takeover<>(
                 node.env(),
                 replay,
-                membership.highWater(),
+                node.lossGuard(),
+                clock,
                 id,
                 mine,
                 servedEpochs.getOrDefault(id, 0L),
@@ -314,12 +317,13 @@ final class Claims {
         replayMemory.begin(id);
         start.run(takeover).whenComplete((outcome, failure) -> {
             replayMemory.end(id);
+            clock.stop();
             if (failure != null) {
                 refuse(id, TidewaterException.from(failure));
                 return;
             }
             switch (outcome) {
-                case Takeover.Won<ShardState> won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
+                case Takeover.Won<ShardState> won -> serve(id, won, clock);
                 case Takeover.FoundSplit<ShardState> _ -> succeed(id, Takeover::run);
                 case Takeover.FoundNoSplit<ShardState>(ShardId ancestor) -> forgetSplit(ancestor, id);
                 case Takeover.Yielded<ShardState> _ -> enter(id, null);
@@ -362,14 +366,17 @@ final class Claims {
         loop.schedule(timeout, cause.code().retryable() ? () -> enter(id, null) : () -> attempt(id, Takeover::run));
     }
 
-    private void serve(ShardId id, Takeover.Won<ShardState> won, Duration took) {
+    private void serve(ShardId id, Takeover.Won<ShardState> won, PhaseClock clock) {
+        clock.enter(TakeoverPhase.OPEN);
         var shard = new Shard(won, node, pools.leaseTo(id), this::gather);
+        clock.stop();
         LOG.info(
-                "serving shard {} at epoch {}, after {} ms and {} log objects",
+                "serving shard {} at epoch {}, after {} ms and {} log objects: {}",
                 id,
                 shard.epoch(),
-                took.toMillis(),
-                won.objectsReplayed());
+                clock.total().toMillis(),
+                won.objectsReplayed(),
+                clock.describe());
         servedEpochs.put(id, shard.epoch());
         node.counters().increment(Counters.Count.TAKEOVERS);
 

@@ -23,6 +23,8 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.loss.LossChecks;
+import io.tidewater.core.loss.StartupLogCheck;
 import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.rows.RowChecker;
@@ -107,6 +109,7 @@ public final class Node {
         this.knownTablets = pools.schemas()::find;
         this.services = new NodeServices(
                 env,
+                new LossChecks(env, membership.highWater()),
                 settings,
                 counters,
                 router,

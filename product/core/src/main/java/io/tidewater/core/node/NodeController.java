@@ -24,6 +24,7 @@ import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.loss.ShutdownMarks;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.NodeServices;

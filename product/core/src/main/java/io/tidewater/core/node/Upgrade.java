@@ -9,7 +9,7 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;

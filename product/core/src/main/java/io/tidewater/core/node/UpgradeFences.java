@@ -11,11 +11,15 @@ import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.log.LossGuard;
+import io.tidewater.core.log.PhaseClock;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ReplayMemory;
 import io.tidewater.core.log.Takeover;
+import io.tidewater.core.loss.HighWaterMarks;
+import io.tidewater.core.loss.LossChecks;
 import io.tidewater.core.memory.MemoryPool;
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.shard.Shard;
@@ -44,7 +48,7 @@ final class UpgradeFences {
 
     private final Environment env;
     private final int roots;
-    private final HighWaterMarks highWater;
+    private final LossGuard guard;
     private final ReplayMemory memory;
     private final Replay<?> replay;
     private final Queue<ShardId> waiting = new ArrayDeque<>();
@@ -53,7 +57,7 @@ final class UpgradeFences {
     UpgradeFences(Environment env, Settings settings, int roots, HighWaterMarks highWater) {
         this.env = env;
         this.roots = roots;
-        this.highWater = highWater;
+        this.guard = new LossChecks(env, highWater);
         this.memory = new ReplayMemory(env.loop(), MemoryPool.of(settings.memoryBytes()));
         this.replay = Shard.replay(env, roots, memory);
     }
@@ -106,7 +110,15 @@ final class UpgradeFences {
     /** A damaged shard must not keep the others down. No node can take it, and a claim would hide where its log ends. */
     private CompletableFuture<Void> fence(ShardId shard) {
         memory.begin(shard);
-        return new Takeover<>(env, replay, highWater, shard, NOBODYS, 0, (_, _) -> Takeover.Verdict.DISPLACE)
+        return new Takeover<>(
+                        env,
+                        replay,
+                        guard,
+                        new PhaseClock(env.loop(), new Counters()),
+                        shard,
+                        NOBODYS,
+                        0,
+                        (_, _) -> Takeover.Verdict.DISPLACE)
                 .run()
                 .handle((outcome, failure) -> {
                     memory.end(shard);

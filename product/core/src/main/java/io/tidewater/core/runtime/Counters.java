@@ -1,5 +1,6 @@
 package io.tidewater.core.runtime;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Counts since the node started. Thread-safe. */
@@ -46,6 +47,7 @@ public final class Counters {
     }
 
     private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+    private final AtomicLongArray phaseNanos = new AtomicLongArray(TakeoverPhase.values().length);
 
     public void increment(Count count) {
         add(count, 1);
@@ -59,5 +61,16 @@ public final class Counters {
     @SuppressWarnings("EnumOrdinal")
     public long get(Count count) {
         return counts.get(count.ordinal());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public void add(TakeoverPhase phase, Duration took) {
+        phaseNanos.addAndGet(phase.ordinal(), took.toNanos());
+    }
+
+    /** The time that all takeovers have spent in the phase, whether or not they won. */
+    @SuppressWarnings("EnumOrdinal")
+    public Duration timeIn(TakeoverPhase phase) {
+        return Duration.ofNanos(phaseNanos.get(phase.ordinal()));
     }
 }

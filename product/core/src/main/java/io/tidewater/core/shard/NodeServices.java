@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.log.LossGuard;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
@@ -15,6 +16,7 @@ import java.util.Set;
  */
 public record NodeServices(
         Environment env,
+        LossGuard lossGuard,
         Settings settings,
         Counters counters,
         Caller caller,

@@ -116,7 +116,14 @@ public final class Shard {
     public Shard(Takeover.Won<ShardState> won, NodeServices node, Leases leases, Supplier<Duration> gather) {
         ShardState state = won.state();
         context = new ShardContext(
-                state, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
+                state,
+                node.env(),
+                node.lossGuard(),
+                node.settings(),
+                node.counters(),
+                node.caller(),
+                node.stalls(),
+                gather);
         load = new OfferedLoad(node.env().loop());
         context.log().onClose(leases::close);
         context.log().beforeEachWrite(node.fetchCalls());

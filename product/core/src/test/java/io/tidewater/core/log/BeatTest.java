@@ -9,6 +9,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.loss.LossChecks;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.ManualLoop;
@@ -45,7 +46,8 @@ class BeatTest {
         state.apply(claim);
         var env = new Environment(
                 loop, loop, loop, loop, 1, new RetryingStore(holding(bucket), loop), null, null, null, null);
-        log = new ShardLog(state, env, new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
+        log = new ShardLog(
+                state, env, new LossChecks(env), new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
         log.onApplied(() -> writtenAtMillis.add(loop.millis));
     }
 

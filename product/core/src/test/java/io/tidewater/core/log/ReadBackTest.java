@@ -10,6 +10,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.loss.LossChecks;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.state.Reconciler;
@@ -48,7 +49,7 @@ class ReadBackTest {
     @BeforeEach
     void claim() {
         state.apply(putClaim(1, 1, "owner"));
-        log = new ShardLog(state, env, new Counters(), Duration.ofDays(1), () -> Duration.ZERO);
+        log = new ShardLog(state, env, new LossChecks(env), new Counters(), Duration.ofDays(1), () -> Duration.ZERO);
     }
 
     @ParameterizedTest
@@ -106,7 +107,8 @@ class ReadBackTest {
         write(2);
         trim();
 
-        assertThatThrownBy(() -> await(new Trimmer(env, new Counters()).saveAndTrim(state.snapshot())))
+        assertThatThrownBy(() ->
+                        await(new Trimmer(env, new LossChecks(env), new Counters()).saveAndTrim(state.snapshot())))
                 .hasMessageContaining("a later owner");
     }
 

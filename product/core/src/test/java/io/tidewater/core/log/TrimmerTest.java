@@ -19,6 +19,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.loss.LossChecks;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.state.ShardState;
@@ -50,7 +51,9 @@ class TrimmerTest {
             var store = new RetryingStore(slowFromTheStart(), loop);
             var env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
 
-            new Trimmer(env, new Counters()).saveAndTrim(snapshot).join();
+            new Trimmer(env, new LossChecks(env), new Counters())
+                    .saveAndTrim(snapshot)
+                    .join();
 
             assertThat(bucket.objects()).containsOnlyKeys(stray, kept, snapshot.key());
             pastTheDeleteMarkers.complete(null);
@@ -72,7 +75,7 @@ class TrimmerTest {
             var env =
                     new Environment(loop, loop, loop, loop, 1, new RetryingStore(bucket, loop), null, null, null, null);
 
-            assertThatThrownBy(new Trimmer(env, new Counters()).saveAndTrim(lost.snapshot())::join)
+            assertThatThrownBy(new Trimmer(env, new LossChecks(env), new Counters()).saveAndTrim(lost.snapshot())::join)
                     .hasMessageContaining(Keys.log(SHARD, 1));
             assertThat(bucket.objects()).containsOnlyKeys(Keys.log(SHARD, 1));
         }
@@ -93,7 +96,7 @@ class TrimmerTest {
         try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
             var env =
                     new Environment(loop, loop, loop, loop, 1, new RetryingStore(bucket, loop), null, null, null, null);
-            var trimmer = new Trimmer(env, new Counters());
+            var trimmer = new Trimmer(env, new LossChecks(env), new Counters());
 
             bucket.put(Keys.CLUSTER, Envelope.CLUSTER.write(ClusterFile.fresh(1).at(3)));
             assertThatThrownBy(trimmer.saveAndTrim(snapshot)::join).hasMessageContaining("needs level 4");

@@ -12,7 +12,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.RepairFences;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.store.ObjectStore;

@@ -1,7 +1,7 @@
 package io.tidewater.repair.loss;
 
 import io.tidewater.core.format.ShardId;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.repair.copy.ShardReader;
 import io.tidewater.store.ObjectStore;
 import java.util.List;

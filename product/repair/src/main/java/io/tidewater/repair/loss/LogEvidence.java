@@ -11,7 +11,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.UploadKey;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;

@@ -26,7 +26,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.shard.state.BaseFiles;

@@ -11,9 +11,9 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.TabletRef;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.log.LossGuard;
 import io.tidewater.core.log.Replay;
-import io.tidewater.core.log.Takeover;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
@@ -97,7 +97,7 @@ public final class StoredCluster {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
                     "the log in " + state.folder().log() + " ends at position " + state.position()
-                            + ", but had reached " + reached + ". " + Takeover.AFTER_A_LOSS);
+                            + ", but had reached " + reached + ". " + LossGuard.ADVICE);
         }
         return state;
     }

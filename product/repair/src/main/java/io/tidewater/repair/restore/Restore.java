@@ -15,7 +15,7 @@ import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.format.snapshot.StreamEntry;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.repair.copy.Cursors;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Source;

@@ -14,7 +14,7 @@ import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.repair.backup.BackupSource;
 import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Runs;

@@ -31,7 +31,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;

@@ -17,6 +17,7 @@ import io.tidewater.core.memory.Budget;
 import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.TakeoverPhase;
 import io.tidewater.server.cache.DiskPackCache;
 import io.tidewater.server.files.ScanCounts;
 import io.tidewater.server.http.Answer;
@@ -58,6 +59,13 @@ public final class Metrics {
         for (Counters.Count count : Counters.Count.values()) {
             counter(count.name().toLowerCase(Locale.ROOT), count.help(), () -> counters.get(count));
         }
+        CounterWithCallback.builder()
+                .name(PREFIX + "takeover_phase_seconds_total")
+                .help("Time spent taking shards over, by phase, failed attempts included")
+                .labelNames("phase")
+                .callback(report -> Stream.of(TakeoverPhase.values())
+                        .forEach(phase -> report.call(counters.timeIn(phase).toNanos() / 1e9, phase.label())))
+                .register(registry);
     }
 
     public void watch(Supplier<StoreCounts> store) {

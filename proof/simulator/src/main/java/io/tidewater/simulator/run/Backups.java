@@ -6,7 +6,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Provenance;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.repair.backup.Backup;

@@ -57,13 +57,7 @@ public final class AppendStore {
                 long token = tablet.streams().counterOf(batch.stream(), batch.token());
                 log(sent.withToken(token), tablet, Optional::empty, turn, outcome);
             }
-            case AppendKind.Commit _ ->
-                log(
-                        context.env().level().current() >= 4 ? sent.withRowsCounted() : sent,
-                        tablet,
-                        Optional::empty,
-                        turn,
-                        outcome);
+            case AppendKind.Commit _ -> log(sent.withRowsCounted(), tablet, Optional::empty, turn, outcome);
             case AppendKind.Post post -> {
                 Supplier<Optional<Outcome>> lateness = posts.check(post, tablet);
                 log(posts.recordOf(post, sent), tablet, lateness, turn, outcome);

@@ -6,6 +6,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.log.LossGuard;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.WrittenPositions;
@@ -36,6 +37,7 @@ public final class ShardContext {
     private final ShardLog log;
     private final Uploads uploads;
     private final Environment env;
+    private final LossGuard lossGuard;
     private final Settings settings;
     private final Duration logStall;
     private final Counters counters;
@@ -49,15 +51,17 @@ public final class ShardContext {
     public ShardContext(
             ShardState state,
             Environment env,
+            LossGuard lossGuard,
             Settings settings,
             Counters counters,
             Caller caller,
             Stalls stalls,
             Supplier<Duration> gather) {
         this.state = state;
-        this.log = new ShardLog(state, env, counters, settings.retention(), gather);
+        this.log = new ShardLog(state, env, lossGuard, counters, settings.retention(), gather);
         this.uploads = new Uploads(state, env.store());
         this.env = env;
+        this.lossGuard = lossGuard;
         this.settings = settings;
         this.logStall = timing().logStall();
         this.counters = counters;
@@ -120,6 +124,10 @@ public final class ShardContext {
 
     public Environment env() {
         return env;
+    }
+
+    public LossGuard lossGuard() {
+        return lossGuard;
     }
 
     public Settings settings() {

@@ -37,7 +37,7 @@ public final class AncestorCleaner {
                             position, inherited.packs(), context.state().incarnation()))
                     .thenCompose(answer -> answer.used() ? Futures.done() : settle(inherited, answer.end()));
         }
-        return new Trimmer(context.env(), context.counters())
+        return new Trimmer(context.env(), context.lossGuard(), context.counters())
                 .close(Snapshot.marker(inherited))
                 .thenCompose(_ -> context.log()
                         .commit(new LogRecord.Released(inherited.ancestor().name()), ShardLog.Pace.GATHER));

@@ -1,7 +1,7 @@
 package io.tidewater.core.shard.merge;
 
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.runtime.Copies;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.store.Due;

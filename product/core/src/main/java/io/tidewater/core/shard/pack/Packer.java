@@ -72,7 +72,7 @@ public final class Packer {
         this.context = context;
         this.shardState = context.state();
         this.env = context.env();
-        this.trimmer = new Trimmer(env, context.counters());
+        this.trimmer = new Trimmer(env, context.lossGuard(), context.counters());
         this.formerFolders = new FormerFolders(context, trimmer);
         this.snapshotPosition = snapshotPosition;
         this.mayBeUntrimmed = snapshotPosition > 0;

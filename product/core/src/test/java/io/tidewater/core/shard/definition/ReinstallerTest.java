@@ -15,6 +15,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.loss.LossChecks;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
@@ -53,7 +54,14 @@ class ReinstallerTest {
         log(1, new LogRecord.Claim("http://node", "run"));
         var env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
         var context = new ShardContext(
-                state, env, Settings.defaults(), new Counters(), home(), new Stalls(loop), () -> Duration.ZERO);
+                state,
+                env,
+                new LossChecks(env),
+                Settings.defaults(),
+                new Counters(),
+                home(),
+                new Stalls(loop),
+                () -> Duration.ZERO);
 
         use(new Reinstaller(context));
         assertThat(state.named(NAME, 1)).isNotNull();

@@ -13,6 +13,7 @@ import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.loss.LossChecks;
 import io.tidewater.core.memory.DecodingMemory;
 import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.pack.PackBuilder;
@@ -105,7 +106,14 @@ class PackWriterTest {
                 null);
         var state = new ShardState(Snapshot.empty(ShardId.root(0, 1)));
         return new ShardContext(
-                state, env, Settings.defaults(), new Counters(), null, new Stalls(loop), () -> Duration.ZERO);
+                state,
+                env,
+                new LossChecks(env),
+                Settings.defaults(),
+                new Counters(),
+                null,
+                new Stalls(loop),
+                () -> Duration.ZERO);
     }
 
     /** Packing calls just one method of each port. */

@@ -1,4 +1,4 @@
-package io.tidewater.core.node;
+package io.tidewater.core.loss;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -12,8 +12,7 @@ import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.RepairFences;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.ClaimHistory;
-import io.tidewater.core.log.HighWaterMarks;
-import io.tidewater.core.log.Takeover;
+import io.tidewater.core.log.LossGuard;
 import io.tidewater.core.port.WrittenPositions.Recalled;
 import io.tidewater.core.port.WrittenPositions.WrittenPosition;
 import io.tidewater.core.runtime.Environment;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * Checks that the logs have passed through the written positions on a starting node's disk. A store that was wound back shows no sign of
  * that by itself. What it lacks is stored as a mark, by which every node and command then knows the log to be short. Runs on the loop.
  */
-final class StartupLogCheck {
+public final class StartupLogCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StartupLogCheck.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -57,7 +56,7 @@ final class StartupLogCheck {
     private CompletableFuture<?> lastReading = Futures.done();
 
     /** @param objection is completed with the reason if the node must not go on */
-    StartupLogCheck(Environment env, HighWaterMarks highWater, int roots, CompletableFuture<String> objection) {
+    public StartupLogCheck(Environment env, HighWaterMarks highWater, int roots, CompletableFuture<String> objection) {
         this.roots = roots;
         this.objection = objection;
         this.env = env;
@@ -65,7 +64,7 @@ final class StartupLogCheck {
     }
 
     /** Waits only for written positions from other endpoints. Those may be of a copy, so they can stop this node, but never mark the store. */
-    CompletableFuture<Void> begin() {
+    public CompletableFuture<Void> begin() {
         var awaited = new ArrayList<CompletableFuture<Void>>();
         for (Recalled recalled : env.writtenPositions().recalled()) {
             WrittenPosition written = recalled.written();
@@ -119,7 +118,7 @@ final class StartupLogCheck {
             return Futures.completed(true);
         }
         if (found == Finding.SHORT) {
-            LOG.error("{}. {}", lack, Takeover.AFTER_A_LOSS);
+            LOG.error("{}. {}", lack, LossGuard.ADVICE);
             return highWater.keep(shard.name(), written.position()).thenApply(_ -> false);
         }
         return markAhead(shard, written).thenApply(_ -> {

@@ -1,4 +1,4 @@
-package io.tidewater.core.log;
+package io.tidewater.core.loss;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;

@@ -1,4 +1,4 @@
-package io.tidewater.core.log;
+package io.tidewater.core.loss;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -9,9 +9,12 @@ import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.BrokenLog;
+import io.tidewater.core.log.LaterOwner;
+import io.tidewater.core.log.LogState;
+import io.tidewater.core.log.LossGuard;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.store.ObjectStore;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -29,18 +32,7 @@ import org.jspecify.annotations.Nullable;
  * have overlapped. That they exist is not enough, since another's link may have taken a lost position. Runs on the loop, one
  * check at a time.
  */
-final class RollbackDetector {
-    static final Duration INTERVAL = Duration.ofSeconds(1);
-
-    /** An object that was stored is gone or replaced, and no snapshot of this owner's has taken its place. */
-    static final class Broken extends TidewaterException {
-        private static final long serialVersionUID = 1;
-
-        private Broken(ErrorCode code, String message) {
-            super(code, message);
-        }
-    }
-
+final class RollbackDetector implements LossGuard.OfSegment {
     /**
      * A stored object.
      *
@@ -89,14 +81,15 @@ final class RollbackDetector {
         recent.add(anchor);
     }
 
-    /** Takes in the segment's next object. It is told from any other by its end, which has its checksum. */
-    void stored(LogObject object, byte[] bytes) {
+    /** An object is told from any other by its end, which has its checksum. */
+    @Override
+    public void stored(LogObject object, byte[] bytes) {
         if (firstStoredNanos == null) {
             firstStoredNanos = env.loop().nanoTime();
             if (hasMoved) {
                 // Now, since the bucket that the log has left may be down by its next write.
                 noted(linkCheck.apply(object.position())).whenComplete((_, failure) -> {
-                    if (failure != null && TidewaterException.from(failure) instanceof Broken) {
+                    if (failure != null && TidewaterException.from(failure) instanceof BrokenLog) {
                         linkInDoubt = true;
                     }
                 });
@@ -110,12 +103,8 @@ final class RollbackDetector {
                 readBack(object.place(), offset, end.length, found -> Arrays.equals(found, end))));
     }
 
-    /**
-     * Fails as {@link Broken} if the next object would not follow on. Any other failure may pass. Completes on the loop.
-     *
-     * @param counted what had counted when the newest write that waits for this check was sent
-     */
-    CompletableFuture<Void> check(long counted) {
+    @Override
+    public CompletableFuture<Void> check(long counted) {
         long landedEarlier = recent.stream()
                 .filter(witness -> witness.position() == counted)
                 .mapToLong(ReadBack::counted)
@@ -148,7 +137,7 @@ final class RollbackDetector {
     private CompletableFuture<Void> requireLiveIncarnation() {
         return env.store().peek(endOfIncarnation, 0, 1).thenAccept(found -> {
             if (found.isPresent()) {
-                throw new Broken(
+                throw new BrokenLog(
                         ErrorCode.MOVED,
                         "accept-loss has ended its history, as " + endOfIncarnation
                                 + " shows. If no node can keep the shard, run accept-loss again");
@@ -180,8 +169,8 @@ final class RollbackDetector {
      */
     private CompletableFuture<Void> checkMove(LogFolder folder, long end) {
         return hasStoodEmpty() && !linkSeen
-                ? Futures.allOf(requireNoSuccessor(env.store(), folder, end), noted(linkCheck.apply(end)))
-                : requireNoSuccessor(env.store(), folder, end);
+                ? Futures.allOf(LaterOwner.requireNone(env.store(), folder, end), noted(linkCheck.apply(end)))
+                : LaterOwner.requireNone(env.store(), folder, end);
     }
 
     private CompletableFuture<Void> noted(CompletableFuture<Void> reading) {
@@ -201,26 +190,14 @@ final class RollbackDetector {
                         : requireTrimmed(env.store(), shard, place, end));
     }
 
-    /** A snapshot or a marker beyond the log's end is not this owner's. */
-    static CompletableFuture<Void> requireNoSuccessor(ObjectStore store, LogFolder folder, long end) {
-        return store.peekAfter(folder.snapshots(), folder.snapshotsAfter(end))
-                .thenAccept(later -> later.ifPresent(key -> requireOwn(key, end)));
-    }
-
     /** This owner's trim explains a missing object, and a stray link in its place. */
     static CompletableFuture<Void> requireTrimmed(ObjectStore store, String shard, LogPlace place, long end) {
         LogFolder folder = place.segment().folderOf(shard);
         return store.peekAfter(folder.snapshots(), folder.snapshotsAfter(place.position()))
-                .thenAccept(later -> requireOwn(
-                        later.orElseThrow(() -> new Broken(
+                .thenAccept(later -> LaterOwner.requireOwn(
+                        later.orElseThrow(() -> new BrokenLog(
                                 ErrorCode.CORRUPT,
                                 "the store has lost " + place.keyIn(shard) + ", which it had taken")),
                         end));
-    }
-
-    private static void requireOwn(String snapshot, long end) {
-        if (Keys.numberIn(snapshot) > end) {
-            throw new Broken(ErrorCode.MOVED, "a later owner has stored " + snapshot);
-        }
     }
 }

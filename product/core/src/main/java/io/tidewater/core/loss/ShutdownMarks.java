@@ -1,8 +1,7 @@
-package io.tidewater.core.node;
+package io.tidewater.core.loss;
 
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.log.HighWaterMarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,17 +12,17 @@ import java.util.concurrent.CompletableFuture;
  * Stores a mark for each shard that a stopping node lets go of. The node that is to take it may be stopping too, and then
  * no heartbeat would show how long its log is. Runs on the loop.
  */
-final class ShutdownMarks {
+public final class ShutdownMarks {
     private final HighWaterMarks highWater;
     private final Map<String, Long> held = new TreeMap<>();
     private final List<CompletableFuture<Void>> marks = new ArrayList<>();
 
-    ShutdownMarks(HighWaterMarks highWater) {
+    public ShutdownMarks(HighWaterMarks highWater) {
         this.highWater = highWater;
     }
 
     /** Takes in all the shards that the node has now. One without a position is not served. */
-    void note(List<ShardStatus> shards) {
+    public void note(List<ShardStatus> shards) {
         var gone = new TreeMap<>(held);
         for (ShardStatus shard : shards) {
             if (shard.position() > 0) {
@@ -36,7 +35,7 @@ final class ShutdownMarks {
     }
 
     /** Completes when the marks that have been begun are stored. */
-    CompletableFuture<?> kept() {
+    public CompletableFuture<?> kept() {
         return Futures.all(marks);
     }
 }
