@@ -28,6 +28,7 @@ class ErrorCode(StrEnum):
     BAD_TICKET = "bad_ticket"
     BAD_POSITION = "bad_position"
     ROWS_REPLACED = "rows_replaced"
+    ROWS_CHANGED = "rows_changed"
     BUSY = "busy"
     REPLAYING = "replaying"
     MOVED = "moved"

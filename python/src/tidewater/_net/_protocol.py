@@ -26,6 +26,7 @@ _RESULT_OF = {
     "append": "appended",
     "open_transaction": "transaction",
     "commit_parts": "done",
+    "commit_if_unchanged": "done",
     "list_transactions": "transactions",
     "delete_transaction": "done",
     "begin_delete": "delete_begun",
@@ -105,6 +106,7 @@ def tablet_of(stream: str, tablets: int) -> int:
 def position_of_call(call: Message) -> int | None:
     if call["op"] in _FOR_ANY_NODE:
         return None
+    call = call.get("commit", call)
     return int(call["position"]) if "position" in call else position_of(call["table"], call.get("tablet", 0))
 
 

@@ -15,6 +15,7 @@ from weakref import WeakSet
 
 from .._errors import ErrorCode, TidewaterError
 from .._write._outbox import Lost, Outbox, Queued
+from .._write._own_reads import OwnReads
 from .._write._pipeline import Pipeline
 from ._http import Http
 from ._links import Links
@@ -80,6 +81,7 @@ class Session:
         self.process = os.getpid()
         self.settings = settings
         self.patience = settings.connect_timeout or _PATIENCE_WITHOUT_TIMEOUT
+        self.reads = OwnReads()
         self._pipelines: WeakSet[Pipeline] = WeakSet()
         self._lock = threading.RLock()
         self._closed = False

@@ -12,6 +12,8 @@ from .._errors import ErrorCode, TidewaterError
 from .._net._protocol import Message
 from .._net._session import Session
 from .._values._frames import to_polars
+from .._write._parts import start
+from ._checkpoint import Checkpoints
 from ._readers import in_duckdb
 from ._scan import count_rows, read_rows
 
@@ -57,9 +59,23 @@ class Scan:
             request["include_replacements"] = True
         return cls(table, request if since is None else request | {"since": since}, session)
 
+    def _note_read(self) -> Session:
+        """Tells the transactions that are open on the table which version they may take this read to have seen."""
+        session = self._session()
+        table, _, pin = self.table.replace("~", "@", "@" not in self.table).partition("@")
+        if pin:
+            session.reads.note(table, f"{table}@{pin}")
+        elif session.reads.needs_receipt(table):
+            if self.request["base_only"]:
+                reply = start(session, {"op": "describe_table", "table": table})()["receipt"]
+            else:
+                reply = session.run_after_queued([table], lambda: Checkpoints(session.router).checkpoint(table))
+            session.reads.note(table, Receipt.from_reply(reply, self._session).pinned_name)
+        return session
+
     def to_reader(self) -> pa.RecordBatchReader:
         """Batches as they arrive, in bounded memory."""
-        return read_rows(self._session(), self.table, self.request)
+        return read_rows(self._note_read(), self.table, self.request)
 
     def to_arrow(self) -> pa.Table:
         return self.to_reader().read_all()
@@ -102,11 +118,11 @@ class Scan:
         if "@" in self.table and self.request["limit"] is None and find_spec("fsspec"):
             from ._duckdb import relation_of
 
-            return relation_of(self._session(), self.table, self.request, connection)
+            return relation_of(self._note_read(), self.table, self.request, connection)
         return in_duckdb(self.to_arrow(), connection)
 
     def count(self) -> int:
-        return count_rows(self._session(), self.table, self.request)
+        return count_rows(self._note_read(), self.table, self.request)
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
         return iter(self.to_reader())
@@ -143,7 +159,7 @@ class Receipt:
 
     @classmethod
     def from_reply(cls, receipt: Message, session: Callable[[], Session]) -> Self:
-        return cls(
+        made = cls(
             receipt["table"],
             receipt["table_id"],
             receipt["metadata_location"],
@@ -153,6 +169,8 @@ class Receipt:
             receipt["position"],
             session,
         )
+        session().reads.note(made.table, made.pinned_name)
+        return made
 
     @property
     def pinned_name(self) -> str:

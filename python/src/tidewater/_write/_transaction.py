@@ -6,7 +6,7 @@ import secrets
 import threading
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import NoReturn, Self
+from typing import Literal, NoReturn, Self
 
 import pyarrow as pa
 
@@ -15,6 +15,7 @@ from .._errors import ErrorCode, TidewaterError
 from .._net._protocol import Message
 from .._net._router import Router
 from .._net._session import Session
+from .._read._results import Receipt
 from .._tables import Table
 from .._values._fitting import ArrowStream, OnRejected, Rows
 from ._parts import Part, PartWriter, fitter_for, start
@@ -82,6 +83,7 @@ class Transaction:
         self._cursor: str | None = state.get("cursor")
         self._fitter = fitter_for(session, self._table, on_rejected)
         self._rows = self._new_part()
+        self._reads = session.reads.watch(self._table.name)
         # The lock lets in a signal handler or an `on_rejected`, so nothing may undo an end.
         self._ended = False
         self._unfinished: str | None = None
@@ -120,22 +122,44 @@ class Transaction:
             self._unfinished = None
             self._refuse_if_ended_or(None)
 
-    def commit(self, cursor: str | None = None, *, parts: Iterable[str] = (), replace: str | None = None) -> int:
+    def commit(
+        self,
+        cursor: str | None = None,
+        *,
+        parts: Iterable[str] = (),
+        replace: str | None = None,
+        read: Receipt | str | Literal[False] | None = None,
+    ) -> int:
         """Stores the rows since the last commit, these staged parts and the cursor, and returns the commit's number.
 
         Without a cursor the last one stays. It raises `transaction_fenced`, with nothing stored, if the name has been
         opened again. `replace` is a filter: the table's rows that pass it go in the same step, and all the commit's
         rows must pass it.
+
+        `read` is the receipt that the job read those rows from, or its pinned name. If they have changed since, the
+        commit raises `rows_changed`. It defaults to what this client has read of the table since the transaction was
+        opened. With `read=False`, the commit replaces whatever rows pass the filter.
         """
         check_cursor(cursor)
         if replace is not None:
             check_filter("replace", replace)
+        if not (read is None or read is False or isinstance(read, Receipt | str)):
+            raise TypeError(f"read must be a receipt, its pinned name or False, not {type(read).__name__}")
+        if replace is None and isinstance(read, Receipt | str):
+            raise TidewaterError(
+                ErrorCode.BAD_REQUEST, "read says which rows a commit may replace, so it needs replace too"
+            )
         named = [part for text in ([parts] if isinstance(parts, str) else parts) if (part := Part.parse(text)).batches]
         self._check_process()
         with self._lock:
             own = self._begin("its last commit has not succeeded")
             self._rows = self._new_part()
-            start(self._session, self._call_to_commit(own, named, cursor, replace))()
+            call = self._call_to_commit(own, named, cursor, replace)
+            noted = self._reads.for_commit()
+            version = noted if read is None else read.pinned_name if isinstance(read, Receipt) else read
+            if replace is not None and isinstance(version, str):
+                call = {"op": "commit_if_unchanged", "commit": call, "read": version}
+            start(self._session, call)()
             self._commits += 1
             self._cursor = self._cursor if cursor is None else cursor
             self._unfinished = None
@@ -167,6 +191,7 @@ class Transaction:
         with self._lock:
             left_out = not self._ended and self._unfinished is None and self._rows.rows > 0
             self._ended = True
+            self._session.reads.end(self._reads)
             self._rows = self._new_part()
             return left_out
 

@@ -67,6 +67,7 @@ public final class Tidewater implements AutoCloseable {
     private final AsyncTidewater async;
     private final Waiter waiter;
     private final OpenWriters writers;
+    private final OwnReads reads = new OwnReads();
 
     private Tidewater(Builder settings) {
         CompilerFault.requireSafeJvm();
@@ -280,7 +281,8 @@ public final class Tidewater implements AutoCloseable {
 
     /** Fences the name's earlier holders, and gives a transaction that has the last committed cursor. */
     public Transaction transaction(String table, String name) {
-        return new Transaction(await(async.transactions().open(TableName.parse(table), name)), waiter);
+        TableName output = TableName.parse(table);
+        return new Transaction(await(async.transactions().open(output, name)), waiter, reads.watch(output));
     }
 
     /** Begins a part. Nobody sees its rows unless a transaction of the table commits it. */
@@ -302,7 +304,7 @@ public final class Tidewater implements AutoCloseable {
      * a scan, it first waits for the batches that this client has queued for the table, and throws if one is not stored.
      */
     public Receipt checkpoint(String table) {
-        return await(async.checkpoints().checkpoint(TableName.parse(table)));
+        return reads.note(await(async.checkpoints().checkpoint(TableName.parse(table))));
     }
 
     public List<Receipt> checkpoint(List<String> tables) {
@@ -310,13 +312,13 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public List<Receipt> checkpoint(List<String> tables, CheckpointListener listener) {
-        return await(async.checkpoints()
-                .checkpoint(tables.stream().map(TableName::parse).toList(), listener));
+        return reads.note(await(async.checkpoints()
+                .checkpoint(tables.stream().map(TableName::parse).toList(), listener)));
     }
 
     /** Checkpoints every table of the namespace, and gives their receipts in the order of their names. */
     public List<Receipt> checkpointNamespace(String namespace) {
-        return await(async.checkpoints().checkpointNamespace(namespace, CheckpointListener.NONE));
+        return reads.note(await(async.checkpoints().checkpointNamespace(namespace, CheckpointListener.NONE)));
     }
 
     /** The first step of a checkpoint. Any process can {@link #finish} the ticket. */
@@ -329,7 +331,7 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public Receipt finish(Ticket ticket) {
-        return await(async.checkpoints().finish(ticket));
+        return reads.note(await(async.checkpoints().finish(ticket)));
     }
 
     /** Reads every acknowledged row, merged or not. */
@@ -338,11 +340,16 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public Scan scan(String table, ScanRequest request) {
-        return async.scans().read(TableName.parse(table), request, opening -> await(opening));
+        TableName name = TableName.parse(table);
+        if (reads.needsReceipt(name)) {
+            reads.note(request.baseOnly() ? await(async.tables().describe(name)).receipt() : checkpoint(table));
+        }
+        return async.scans().read(name, request, opening -> await(opening));
     }
 
     /** Reads exactly the receipt's rows, or {@link ScanRequest#withSince those since} an earlier receipt's position. */
     public Scan scan(Receipt receipt, ScanRequest request) {
+        reads.note(receipt);
         return async.scans().read(receipt.table(), PinnedName.idOf(receipt), request, opening -> await(opening));
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.client;
 
+import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
@@ -24,8 +26,10 @@ public final class Transaction implements AutoCloseable {
     private final TransactionWriter writer;
     private final Waiter waiter;
     private final RowFeed feed;
+    private final OwnReads.Watch reads;
 
-    Transaction(TransactionWriter writer, Waiter waiter) {
+    Transaction(TransactionWriter writer, Waiter waiter, OwnReads.Watch reads) {
+        this.reads = reads;
         this.writer = writer;
         this.waiter = waiter;
         this.feed = new RowFeed(writer::schema, writer::bringColumns, writer::append, writer::abandon, waiter);
@@ -65,20 +69,34 @@ public final class Transaction implements AutoCloseable {
         return commit(cursor, parts, null);
     }
 
-    /** The same, and removes the table's rows that pass the filter {@code replace} in that step. All the commit's rows must pass it. */
+    /**
+     * The same, and removes the table's rows that pass the filter {@code replace} in that step. All the commit's rows must pass it.
+     * If this client has scanned or checkpointed the table since the transaction was opened, the commit fails as {@link
+     * ErrorCode#ROWS_CHANGED} unless those rows are still as they were then.
+     */
     public long commit(@Nullable String cursor, List<String> parts, @Nullable String replace) {
-        return waiter.await(
-                writer.commit(cursor, parts.stream().map(Part::parse).toList(), replace));
+        List<Part> parsed = parts.stream().map(Part::parse).toList();
+        String read = reads.forCommit();
+        return waiter.await(writer.commit(cursor, parsed, replace, replace == null ? null : read));
+    }
+
+    /** The same, checked against the receipt {@code read}. If that is null, it replaces whatever rows pass the filter. */
+    public long commit(@Nullable String cursor, List<String> parts, String replace, @Nullable Receipt read) {
+        List<Part> parsed = parts.stream().map(Part::parse).toList();
+        reads.forCommit();
+        return waiter.await(writer.commit(cursor, parsed, replace, read == null ? null : PinnedName.of(read)));
     }
 
     /** Ends it on purpose without the rows since the last commit. */
     public void abandon() {
+        reads.end();
         writer.abandon();
     }
 
     /** Stores nothing, and throws if that leaves out rows. */
     @Override
     public void close() {
+        reads.end();
         if (writer.abandon()) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,

@@ -10,6 +10,7 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Removal;
+import io.tidewater.core.port.RowsRead;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.audit.Auditor;
@@ -31,6 +32,7 @@ import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.maintenance.Sifter;
+import io.tidewater.lake.maintenance.VersionCounter;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
@@ -41,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -69,6 +72,7 @@ public final class IcebergLake implements Lake {
     private final Rewriter rewriter;
     private final Sifter sifter;
     private final Committer committer;
+    private final VersionCounter counter;
     private volatile RecentFiles recent = new RecentFiles(0);
 
     /**
@@ -98,6 +102,7 @@ public final class IcebergLake implements Lake {
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, history, maintenance);
         this.sifter = new Sifter(store, manifests, history, removals);
+        this.counter = new VersionCounter(store, manifests, removals);
         this.committer = new Committer(
                 commits, manifests, history, new Rewriter(store, manifests, history, decoding), sifter, decoding);
     }
@@ -235,6 +240,11 @@ public final class IcebergLake implements Lake {
     @Override
     public CompletableFuture<Long> countOutside(TableDefinition table, List<DataFile> files, Filter filter) {
         return sifter.countOutside(specs.of(table), files, filter);
+    }
+
+    @Override
+    public CompletableFuture<Optional<RowsRead>> countIn(TableDefinition table, String metadataKey, Filter filter) {
+        return counter.count(table, specs.of(table), metadataKey, filter);
     }
 
     @Override

@@ -231,6 +231,7 @@ paths:
       summary: Stores one batch of rows, or none, with a cursor. Safe to send again unchanged.
       parameters:
         - {name: replace, in: query, description: A filter. The table's rows that pass it go in the same step. The body must not be empty., schema: {type: string}}
+        - {name: read, in: query, description: The pinned name of the receipt that the job read. The commit fails if the rows to replace have changed since., schema: {type: string}}
         - {name: handle, in: query, required: true, schema: {type: string}}
         - {name: cursor, in: query, schema: {type: string}}
       requestBody:
@@ -585,6 +586,7 @@ components:
         - $ref: '#/components/schemas/DeleteStreamCall'
         - $ref: '#/components/schemas/OpenTransactionCall'
         - $ref: '#/components/schemas/CommitPartsCall'
+        - $ref: '#/components/schemas/CommitIfUnchangedCall'
         - $ref: '#/components/schemas/ListTransactionsCall'
         - $ref: '#/components/schemas/DeleteTransactionCall'
         - $ref: '#/components/schemas/BeginDeleteCall'
@@ -859,6 +861,14 @@ components:
         number: {type: integer, format: int64}
         cursor: {type: string}
         parts: {type: array, items: {$ref: '#/components/schemas/Part'}}
+    CommitIfUnchangedCall:
+      type: object
+      description: Makes a commit with replace only if the rows that pass its filter are still those of a receipt.
+      required: [op, commit, read]
+      properties:
+        op: {const: commit_if_unchanged}
+        commit: {$ref: '#/components/schemas/CommitPartsCall'}
+        read: {type: string, description: The receipt's pinned name.}
     ListTransactionsCall:
       type: object
       required: [op, table]
@@ -1228,7 +1238,7 @@ components:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
              no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,
              table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
-             rows_replaced, key_reused, too_many_keys, replaying, moved, unavailable, corrupt, internal]
+             rows_replaced, rows_changed, key_reused, too_many_keys, replaying, moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
     Schema: {type: object, description: A schema in the JSON form of the Iceberg specification.}
     Opaque: {type: object, description: For people and for nodes. Its fields may change.}
@@ -1330,6 +1340,7 @@ components:
       required: [handle, parts]
       properties:
         replace: {type: string}
+        read: {type: string, description: The pinned name of the receipt that the job read.}
         handle: {type: string}
         cursor: {type: string}
         parts: {type: array, items: {type: string}}

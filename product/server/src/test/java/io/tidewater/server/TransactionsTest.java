@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -167,6 +168,64 @@ class TransactionsTest {
         assertThat(commit.apply(parts.subList(2, 3)).code()).isEqualTo("commit_conflict");
         assertThat(http.post(job + "/commit?handle=1", "").code()).isEqualTo("bad_request");
         assertThat(http.count(table)).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"receipt", "live", "checkpoint"})
+    void aReplacementIsCheckedAgainstWhatTheClientHasRead(String way) {
+        String table = "reread." + way;
+        tidewater.createTable(table, COLUMNS);
+        send(table, 0, 6);
+        for (boolean late : List.of(true, false)) {
+            try (var out = tidewater.transaction(table, "dedupe")) {
+                switch (way) {
+                    case "receipt" -> tidewater.count(tidewater.checkpoint(table), ScanRequest.all());
+                    case "live" -> tidewater.count(table, ScanRequest.all());
+                    default -> tidewater.checkpoint(table);
+                }
+                out.append(rows(0, 1));
+                send(table, late ? 2 : 10, late ? 3 : 11);
+                if (late) {
+                    assertThatThrownBy(() -> out.commit("c", List.of(), "id < 3"))
+                            .hasMessageContaining("have been added since the job read them (3 then, 4 now)");
+                } else {
+                    out.commit("c", List.of(), "id < 3");
+                }
+            }
+        }
+        assertThat(ids(table)).containsExactly(0L, 3L, 4L, 5L, 10L);
+    }
+
+    @Test
+    void overHttpAReplacementNamesTheReceiptThatItRead() {
+        String table = shared.nameOnSecond("reread");
+        Http http = shared.first;
+        http.createTable(table);
+        http.append(table, "s", 0, 4);
+        String path = "/v1/tables/" + table;
+        Supplier<String> checkpoint = () ->
+                http.post(path + "/checkpoint", "").ok().path("pinned_name").asText();
+        String commit = path + "/transactions/job/commit?replace=id%3C2&handle="
+                + http.post(path + "/transactions/job/open", "")
+                        .ok()
+                        .path("handle")
+                        .asText() + "&read=";
+        String before = checkpoint.get();
+        tidewater.delete(table, "id = 1");
+
+        assertThat(http.post(commit + before, Http.rows(0, 2)).code()).isEqualTo("rows_changed");
+        assertThat(http.post(commit + before + "x", Http.rows(0, 2)).code()).isEqualTo("bad_position");
+        assertThat(http.post(commit + "other" + before, Http.rows(0, 2)).code()).isEqualTo("bad_position");
+        String after = checkpoint.get();
+        http.post(commit + after, Http.rows(0, 1)).ok();
+        shared.second.post(commit + after, Http.rows(0, 1)).ok();
+        assertThat(ids(table)).containsExactly(0L, 2L, 3L);
+    }
+
+    private void send(String table, long from, long to) {
+        try (var late = tidewater.stream(table, "producer")) {
+            late.append(rows(from, to));
+        }
     }
 
     private static List<Map<String, ?>> rows(long from, long to) {

@@ -1,5 +1,6 @@
 package io.tidewater.api.checkpoint;
 
+import io.tidewater.api.table.TableName;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -29,6 +30,12 @@ public final class PinnedName {
     /** The receipt's metadata file, relative to the store. */
     public static String metadataKey(Receipt receipt) {
         return receipt.metadataLocation().substring(receipt.metadataLocation().lastIndexOf(FOLDER));
+    }
+
+    /** The key that a whole pinned name stands for, if it is a name of this table. */
+    public static Optional<String> metadataKey(TableName table, String pinnedName) {
+        String prefix = table.toString() + SEPARATOR;
+        return pinnedName.startsWith(prefix) ? metadataKey(pinnedName.substring(prefix.length())) : Optional.empty();
     }
 
     /** The key that an id stands for. Whatever the id, it can only be a key of Iceberg metadata. */

@@ -48,6 +48,8 @@ public enum ErrorCode {
     BAD_POSITION(400, Remedy.FIX_REQUEST),
     /** A commit has replaced rows since the position, and the reader has not said that it expects that. */
     ROWS_REPLACED(409, Remedy.FIX_REQUEST),
+    /** The rows that a commit would replace are no longer those that its job read. The commit is not stored. */
+    ROWS_CHANGED(409, Remedy.FIX_REQUEST),
     /** A queue or the backlog is full. */
     BUSY(429, Remedy.WAIT),
     /** The node is taking the shard over. It may never finish, and another node may have. */

@@ -449,6 +449,22 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
+    /**
+     * Makes a commit with {@code replace} only if the rows that pass its filter are exactly those of a receipt. It is a call of its
+     * own because a node of 0.4 would ignore a new field, and replace the rows unchecked.
+     *
+     * @param read the receipt's pinned name
+     */
+    @JsonTypeName("commit_if_unchanged")
+    record CommitIfUnchanged(CommitParts commit, String read) implements ToTablet<Reply.Done> {
+        public static final String NEEDS_REPLACE = "read says which rows a commit may replace, so it needs replace too";
+
+        @Override
+        public TableName table() {
+            return commit.table();
+        }
+    }
+
     @JsonTypeName("list_transactions")
     record ListTransactions(TableName table) implements ToTablet<Reply.Transactions> {}
 

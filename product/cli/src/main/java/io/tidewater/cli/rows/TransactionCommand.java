@@ -146,6 +146,12 @@ public final class TransactionCommand implements Group {
                         "Remove the table's rows that pass this filter in the same step. All the new rows must pass it.")
         private @Nullable String replace;
 
+        @Option(
+                names = "--read",
+                paramLabel = "PINNED_NAME",
+                description = "The receipt that the job read. With it, --replace fails if its rows have changed since.")
+        private @Nullable String read;
+
         @Mixin
         private Consent consent;
 
@@ -205,7 +211,7 @@ public final class TransactionCommand implements Group {
                         ErrorCode.BAD_ROWS,
                         "the input has no rows, so this run replaced nothing. To remove the rows that pass the filter and store none, give --no-rows in its place");
             }
-            long number = session.await(out.commit(cursor, staged, replace));
+            long number = session.await(out.commit(cursor, staged, replace, read));
             return report(
                     terminal,
                     new Committed(

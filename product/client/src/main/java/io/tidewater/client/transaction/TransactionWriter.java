@@ -107,6 +107,15 @@ public final class TransactionWriter {
 
     /** The same with a filter. The table's rows that pass it go in that step, and all the commit's rows must pass it */
     public CompletableFuture<Long> commit(@Nullable String newCursor, List<Part> parts, @Nullable String replace) {
+        return commit(newCursor, parts, replace, null);
+    }
+
+    /** The same, but it fails as {@link ErrorCode#ROWS_CHANGED} unless those rows are still as in the receipt with the pinned name {@code read}. */
+    public CompletableFuture<Long> commit(
+            @Nullable String newCursor, List<Part> parts, @Nullable String replace, @Nullable String read) {
+        if (read != null && replace == null) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, Call.CommitIfUnchanged.NEEDS_REPLACE);
+        }
         checkUsable();
         unusable = "its last commit has not succeeded. Open it again, and go by its cursor";
         PartWriter own = rows;
@@ -115,7 +124,7 @@ public final class TransactionWriter {
         List<Part> others = parts.stream().filter(part -> part.batches() > 0).toList();
         return Operation.run(
                 transactions.caller(),
-                operation -> send(operation, handle, newCursor, own, others, replace)
+                operation -> send(operation, handle, newCursor, own, others, replace, read)
                         .thenApply(done -> {
                             cursor = newCursor == null ? cursor : newCursor;
                             next = handle.next();
@@ -130,7 +139,8 @@ public final class TransactionWriter {
             @Nullable String newCursor,
             PartWriter own,
             List<Part> others,
-            @Nullable String replace) {
+            @Nullable String replace,
+            @Nullable String read) {
         if (!own.hasStaged() && others.isEmpty() && replace == null) {
             EncodedBatch all = own.takeHeld();
             return operation.call(Transactions.smallCommit(
@@ -141,7 +151,7 @@ public final class TransactionWriter {
             if (last.batches() > 0) {
                 parts.add(last);
             }
-            return operation.call(new Call.CommitParts(
+            var call = new Call.CommitParts(
                     table.name(),
                     handle.tableId(),
                     name,
@@ -151,7 +161,8 @@ public final class TransactionWriter {
                     parts,
                     replace,
                     table.schemaId(),
-                    null));
+                    null);
+            return operation.call(read == null ? call : new Call.CommitIfUnchanged(call, read));
         };
         return operation
                 .adopt(own.finish())

@@ -9,6 +9,7 @@ import io.tidewater.api.time.Futures;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -70,6 +71,9 @@ public interface Lake {
 
     /** How many rows of these files, which no version lists yet, do not pass the filter. */
     CompletableFuture<Long> countOutside(TableDefinition table, List<DataFile> files, Filter filter);
+
+    /** Counts the rows that pass the filter in an earlier version. It gives nothing if that has expired, or is another table's. */
+    CompletableFuture<Optional<RowsRead>> countIn(TableDefinition table, String metadataKey, Filter filter);
 
     /** The longest that snapshots still reach rows after they were removed. */
     Duration purgeDelay();

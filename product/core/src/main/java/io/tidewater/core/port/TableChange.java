@@ -54,8 +54,17 @@ public sealed interface TableChange {
      *
      * @param where the filter as it was written, which followers are told
      * @param schemaId the schema whose names it uses
+     * @param read if present, the commit may remove only these rows, and must find all of them
      */
-    record Replacement(String where, int schemaId, Removal removal) {}
+    record Replacement(
+            String where,
+            int schemaId,
+            Removal removal,
+            @Nullable RowsRead read) {
+        public Replacement(String where, int schemaId, Removal removal) {
+            this(where, schemaId, removal, null);
+        }
+    }
 
     /**
      * Gives the table its next schema, its next rules or both, and changes no row. Widening a column takes as long as listing

@@ -276,6 +276,7 @@ public final class Shard {
             case Call.AdoptWriters call -> adoption.adopt(call);
             case Call.OpenTransaction call -> transactions.open(call);
             case Call.CommitParts call -> transactions.commit(call);
+            case Call.CommitIfUnchanged call -> transactions.commit(call);
             case Call.ListTransactions call -> transactions.list(call);
             case Call.DeleteTransaction call -> transactions.delete(call);
             case Call.BeginDelete call -> deletes.begin(call);

@@ -147,7 +147,12 @@ public final class Committer {
                                 keyPrefix,
                                 nowMillis,
                                 sink))
-                        .thenApply(Optional::of);
+                        .thenApply(removal -> {
+                            if (replaces.read() != null) {
+                                removal.requireOnly(replaces.read(), table.name());
+                            }
+                            return Optional.of(removal);
+                        });
     }
 
     /** Stores the manifests of a transaction's files, and gives what then finishes the commit. */

@@ -1,9 +1,13 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.RowsRead;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestEntry;
+import io.tidewater.lake.stamp.FileStamps;
 import java.util.List;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
 /**
@@ -28,6 +32,21 @@ public record PreparedRemoval(PreparedRewrite split, List<Doomed> doomed) implem
     @Override
     public boolean more() {
         return split.more();
+    }
+
+    /** Fails unless the doomed rows are exactly those that were read. */
+    public void requireOnly(RowsRead read, TableName table) {
+        List<DataFile> files = doomed.stream()
+                .flatMap(some -> some.entries().stream())
+                .map(ManifestEntry::file)
+                .toList();
+        read.requireSame(
+                table,
+                files.stream().mapToLong(DataFile::recordCount).sum(),
+                files.stream()
+                        .mapToLong(file -> FileStamps.of(file).newest())
+                        .max()
+                        .orElse(0));
     }
 
     /** How many {@link Sifter#apply} adds. */

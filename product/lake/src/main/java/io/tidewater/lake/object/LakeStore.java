@@ -7,6 +7,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ public final class LakeStore {
             reads.add(ahead < 0 ? read.apply(item) : reads.get(ahead).thenCompose(_ -> read.apply(item)));
         }
         return Futures.all(reads);
+    }
+
+    public CompletableFuture<Optional<byte[]>> find(String key) {
+        return store.find(key).thenApply(found -> found.map(bytes -> CheckedKeys.verify(key, bytes)));
     }
 
     public CompletableFuture<byte[]> fetchRange(String key, long offset, int length) {

@@ -35,6 +35,9 @@ public final class AuditLog {
 
     /** Gives the future of {@code send}, which may also refuse by throwing. */
     public static <F extends CompletableFuture<? extends Reply>> F around(Call<?> call, Grant grant, Supplier<F> send) {
+        if (call instanceof Call.CommitIfUnchanged checked) {
+            return around(checked.commit(), grant, send);
+        }
         if (call instanceof Call.BringColumns bring) {
             // A writer asks about every batch with an unknown column, so only what may have changed the table is
             // logged.

@@ -44,6 +44,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
     public void require(Call<?> call) {
         switch (call) {
             case Call.BetweenNodes _ -> require(Role.NODE, EVERYWHERE);
+            case Call.CommitIfUnchanged checked -> require(checked.commit());
             case Call.ToTablet<?> toTablet ->
                 require(roleFor(toTablet), toTablet.table().namespace());
             case Call.ListTables list -> {
@@ -67,6 +68,9 @@ public record Grant(Map<String, Role> roles, String bearer) {
     /** The call as it goes on from this bearer. Only the table's home knows whether one who is no admin may replace its rows. */
     @SuppressWarnings("unchecked") // It stays the same kind of call.
     public <C extends Call<?>> C mark(C call) {
+        if (call instanceof Call.CommitIfUnchanged(var commit, var read)) {
+            return (C) new Call.CommitIfUnchanged(mark(commit), read);
+        }
         return call instanceof Call.CommitParts commit
                         && commit.replace() != null
                         && !allows(Role.ADMIN, commit.table().namespace())

@@ -68,6 +68,11 @@ public final class CallRules {
                 parts(commit.parts(), commit.replace() == null ? 1 : 0);
                 text("replace", commit.replace(), Limits.MAX_FILTER_LENGTH);
             }
+            case Call.CommitIfUnchanged checked -> {
+                check(checked.commit());
+                require(checked.commit().replace() != null, Call.CommitIfUnchanged.NEEDS_REPLACE);
+                name("read", checked.read(), 2 * MAX_SHORT_TEXT);
+            }
             case Call.DeleteTransaction delete -> {
                 tableId(delete.tableId());
                 name("name", delete.name(), Limits.MAX_STREAM_NAME_LENGTH);

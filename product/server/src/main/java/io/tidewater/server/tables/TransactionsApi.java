@@ -50,7 +50,8 @@ public final class TransactionsApi {
             String handle,
             @Nullable String cursor,
             List<String> parts,
-            @Nullable String replace) {}
+            @Nullable String replace,
+            @Nullable String read) {}
 
     private final ClientLogic client;
     private final Executor bulk;
@@ -87,7 +88,7 @@ public final class TransactionsApi {
     }
 
     private Answer commit(Exchange exchange) {
-        Parameters given = exchange.parameters().only("handle", "cursor", "replace");
+        Parameters given = exchange.parameters().only("handle", "cursor", "replace", "read");
         var writer = WriterHandle.parse(given.text("handle")
                 .orElseThrow(() -> new TidewaterException(
                         ErrorCode.BAD_REQUEST,
@@ -102,6 +103,9 @@ public final class TransactionsApi {
             }
             replace(exchange, writer, rows, replace.get());
             return committed(handle, writer);
+        }
+        if (given.text("read").isPresent()) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, Call.CommitIfUnchanged.NEEDS_REPLACE);
         }
         Function<TableDefinition, Call.Append> commit = in -> Transactions.smallCommit(
                 given.table(),
@@ -136,8 +140,12 @@ public final class TransactionsApi {
         List<Integer> readings = readingsOf(current, table.schemaId());
         Function<TableDefinition, TransactionWriter> holder =
                 in -> client.transactions(exchange).resume(in, given.path("name"), CommitHandle.parse(writer.right()));
-        Function<Part, CompletableFuture<Long>> commit = part ->
-                exchange.tie(holder.apply(table).commit(given.text("cursor").orElse(null), List.of(part), filter));
+        Function<Part, CompletableFuture<Long>> commit = part -> exchange.tie(holder.apply(table)
+                .commit(
+                        given.text("cursor").orElse(null),
+                        List.of(part),
+                        filter,
+                        given.soleText("read").orElse(null)));
         IntFunction<Part> partIn = reading -> holder.apply(table).repeatablePartOf(rows, reading);
         CompletableFuture<Long> done;
         try {
@@ -195,7 +203,7 @@ public final class TransactionsApi {
         TableDefinition table = client.describe(exchange);
         exchange.await(client.transactions(exchange)
                 .resume(writer.view(table), given.path("name"), handle)
-                .commit(body.cursor(), parts, body.replace()));
+                .commit(body.cursor(), parts, body.replace(), body.read()));
         return committed(handle, writer);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
@@ -14,8 +15,12 @@ import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.check.Batch;
 import io.tidewater.simulator.check.Session;
 import io.tidewater.simulator.lake.Rows;
+import io.tidewater.simulator.lake.ToyLake;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A client's open transaction, whose every outcome is checked against the promises. */
@@ -77,7 +82,7 @@ public final class Holder {
 
     /** Those of its rows that are not in the parts must have been appended. */
     public CompletableFuture<Long> commit(Batch commit, List<Part> parts) {
-        return commit(commit, parts, null);
+        return commit(commit, parts, null, null);
     }
 
     /** Commits new rows, at least one, in place of those whose ids are at least this. That must not be above their own. */
@@ -85,12 +90,23 @@ public final class Holder {
         Batch commit = prepare(rows);
         return append(commit, 0, rows).thenCompose(_ -> {
             auditors.ledger().removals().ask(table.name(), id -> id >= least, commit);
-            return commit(commit, List.of(), "id >= " + least);
+            return commit(commit, List.of(), "id >= " + least, null);
         });
     }
 
-    private CompletableFuture<Long> commit(Batch commit, List<Part> parts, @Nullable String replace) {
-        return writer.commit(commit.cursor(), parts, replace).whenComplete((_, failure) -> {
+    /** The same for a job that has read this receipt, and so may remove no row that the receipt lacks. */
+    public CompletableFuture<Long> replace(int rows, long least, Receipt read) {
+        Batch commit = prepare(rows);
+        Set<Long> seen = Arrays.stream(auditors.idsIn(read)).boxed().collect(Collectors.toSet());
+        return append(commit, 0, rows).thenCompose(_ -> {
+            auditors.ledger().removals().ask(table.name(), id -> id >= least && seen.contains(id), commit);
+            return commit(commit, List.of(), "id >= " + least, ToyLake.pinnedNameOf(read));
+        });
+    }
+
+    private CompletableFuture<Long> commit(
+            Batch commit, List<Part> parts, @Nullable String replace, @Nullable String read) {
+        return writer.commit(commit.cursor(), parts, replace, read).whenComplete((_, failure) -> {
             if (failure == null) {
                 auditors.ledger().acknowledged(commit);
             } else if (TidewaterException.from(failure).code() == ErrorCode.TRANSACTION_FENCED) {

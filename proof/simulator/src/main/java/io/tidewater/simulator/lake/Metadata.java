@@ -1,5 +1,6 @@
 package io.tidewater.simulator.lake;
 
+import io.tidewater.api.table.Position;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.lake.stamp.Stamps;
 import java.io.IOException;
@@ -26,7 +27,8 @@ public record Metadata(
         long sequence,
         List<Stamped> stamps,
         List<Removed> removed,
-        List<String> history) {
+        List<String> history,
+        Position position) {
     /** The rows of one dropped file. */
     public record Removed(long[] ids, Stamped stamps) {}
 

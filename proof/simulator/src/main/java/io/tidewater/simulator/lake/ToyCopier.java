@@ -53,7 +53,8 @@ public final class ToyCopier implements BaseCopier {
                                 old.sequence(),
                                 kept.stream().map(old.stamps()::get).toList(),
                                 old.removed(),
-                                List.of())
+                                List.of(),
+                                old.position())
                         .encode();
                 String key = target.keyFor(base.metadataKey())
                         .replace(

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.lake;
 
+import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.BaseTable;
@@ -13,6 +15,7 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Removal;
+import io.tidewater.core.port.RowsRead;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.simulator.world.Cost;
@@ -26,6 +29,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -43,6 +47,10 @@ import java.util.stream.Stream;
 public final class ToyLake implements Lake {
     public static final String DATA_SUFFIX = ".data";
     public static final String METADATA_SUFFIX = ".metadata";
+
+    /** A pinned name stands for a key that ends so, as the real lake's do. */
+    private static final String PINNED_ENDING = ".json";
+
     private static final String OUTDATED = "outdated-";
     private static final String RAW = "raw-";
     private static final int FILES_WORTH_REWRITING = 4;
@@ -70,6 +78,17 @@ public final class ToyLake implements Lake {
         long[] ids = new long[dataFile.length / Long.BYTES];
         ByteBuffer.wrap(dataFile).asLongBuffer().get(ids);
         return ids;
+    }
+
+    public static String pinnedNameOf(Receipt receipt) {
+        return PinnedName.of(new Receipt(
+                receipt.table(),
+                receipt.tableId(),
+                receipt.metadataLocation() + PINNED_ENDING,
+                receipt.snapshotId(),
+                receipt.readableUntilMillis(),
+                receipt.published(),
+                receipt.position()));
     }
 
     static byte[] dataFileOf(long[] ids) {
@@ -124,7 +143,15 @@ public final class ToyLake implements Lake {
         return CompletableFuture.supplyAsync(
                 () -> version(
                         new Metadata(
-                                table.id(), table.schemaId(), List.of(), List.of(), 0, List.of(), List.of(), List.of()),
+                                table.id(),
+                                table.schemaId(),
+                                List.of(),
+                                List.of(),
+                                0,
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                Timeline.FIRST.position(table)),
                         Timeline.FIRST,
                         keyPrefix,
                         List.of()),
@@ -137,7 +164,7 @@ public final class ToyLake implements Lake {
         CompletableFuture<List<List<DataFile>>> batches = change instanceof TableChange.Commit commit
                 ? Futures.all(commit.batches().stream().map(Supplier::get).toList())
                 : Futures.completed(List.of());
-        return siftingOf(parent, change, keyPrefix, sink)
+        return siftingOf(table, parent, change, keyPrefix, sink)
                 .thenCompose(sifting -> load(parent).thenCombine(batches, (before, staged) -> {
                     int schemaId = table.schemaId();
                     boolean outdated = isOutdated(parent.metadataKey());
@@ -202,9 +229,19 @@ public final class ToyLake implements Lake {
                     }
                     obsolete.add(parent.metadataKey());
                     boolean appends = change instanceof TableChange.Append || change instanceof TableChange.Commit;
+                    Timeline timeline = appends ? parent.timeline().at(sequence) : parent.timeline();
                     Version made = version(
-                            new Metadata(table.id(), schemaId, files, added, sequence, stamps, removed, history),
-                            appends ? parent.timeline().at(sequence) : parent.timeline(),
+                            new Metadata(
+                                    table.id(),
+                                    schemaId,
+                                    files,
+                                    added,
+                                    sequence,
+                                    stamps,
+                                    removed,
+                                    history,
+                                    timeline.position(table)),
+                            timeline,
                             outdated ? keyPrefix + OUTDATED : keyPrefix,
                             obsolete);
                     long removedRows = removed.stream()
@@ -219,10 +256,18 @@ public final class ToyLake implements Lake {
                 }));
     }
 
-    private CompletableFuture<ToySifting> siftingOf(BaseTable parent, TableChange change, String keyPrefix, Sink sink) {
+    private CompletableFuture<ToySifting> siftingOf(
+            TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, Sink sink) {
         if (change instanceof TableChange.Commit commit && commit.replaces() != null) {
+            RowsRead read = commit.replaces().read();
             return sift(parent, commit.replaces().removal(), true, Integer.MAX_VALUE, keyPrefix)
-                    .thenCompose(sifting -> sink.store(sifting.uploads()).thenApply(_ -> sifting));
+                    .thenCompose(sifting -> {
+                        if (read != null) {
+                            Stamps dropped = sifting.droppedStamps();
+                            read.requireSame(table.name(), dropped.rows(), dropped.newest());
+                        }
+                        return sink.store(sifting.uploads()).thenApply(_ -> sifting);
+                    });
         }
         return Futures.completed(
                 change instanceof TableChange.Remove remove
@@ -259,6 +304,20 @@ public final class ToyLake implements Lake {
         return read(store, files.stream().map(DataFile::key).toList())
                 .thenApply(ids ->
                         (long) ids.length - ToySifting.passing(ids, filter).cardinality());
+    }
+
+    @Override
+    public CompletableFuture<Optional<RowsRead>> countIn(TableDefinition table, String metadataKey, Filter filter) {
+        String key = metadataKey.substring(0, metadataKey.length() - PINNED_ENDING.length());
+        return store.find(key)
+                .thenCompose(found -> found.map(Metadata::decode)
+                        .filter(version -> version.tableId().equals(table.id()))
+                        .map(version -> read(store, version.files())
+                                .thenApply(ids -> Optional.of(new RowsRead(
+                                        version.position(),
+                                        version.sequence(),
+                                        ToySifting.passing(ids, filter).cardinality()))))
+                        .orElseGet(() -> Futures.completed(Optional.empty())));
     }
 
     @Override

@@ -60,6 +60,14 @@ record ToySifting(Map<String, List<Piece>> pieces, boolean more) implements Lake
         return passed;
     }
 
+    Stamps droppedStamps() {
+        return Stamps.concat(pieces.values().stream()
+                .flatMap(List::stream)
+                .filter(Piece::dropped)
+                .map(Piece::stamps)
+                .toList());
+    }
+
     @Override
     public List<Lake.Upload> uploads() {
         return pieces.values().stream().flatMap(List::stream).map(Piece::file).toList();

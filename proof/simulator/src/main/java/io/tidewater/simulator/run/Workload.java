@@ -292,21 +292,26 @@ final class Workload {
         Idle idle = dice.chance(0.5) ? holders.getLast() : dice.pick(holders);
         holders.remove(idle);
         if (kind == Action.REPLACE) {
-            track(
-                    Action.COMMIT,
-                    idle.client,
-                    idle.holder.table(),
-                    idle.openedAt,
-                    idle.holder.replace(dice.between(1, 12), recentRowId()),
-                    _ -> {
-                        world.coverage().count("rows were replaced");
-                        rest(idle);
-                    });
+            track(Action.COMMIT, idle.client, idle.holder.table(), idle.openedAt, replace(idle), _ -> {
+                world.coverage().count("rows were replaced");
+                rest(idle);
+            });
             return;
         }
         CompletableFuture<Long> committed =
                 dice.chance(0.25) ? commitParts(idle) : idle.holder.commit(dice.pick(List.of(0, 1, 3, 5, 12, 40)));
         track(Action.COMMIT, idle.client, idle.holder.table(), idle.openedAt, committed, _ -> rest(idle));
+    }
+
+    /** Half of the jobs read the table first. */
+    private CompletableFuture<Long> replace(Idle idle) {
+        int rows = dice.between(1, 12);
+        long least = recentRowId();
+        return least % 2 == 0
+                ? idle.holder.replace(rows, least)
+                : idle.client
+                        .checkpoint(idle.holder.table())
+                        .thenCompose(read -> idle.holder.replace(rows, least, read));
     }
 
     /** One task is run twice, and its first part is left out. */
@@ -412,6 +417,8 @@ final class Workload {
             case NO_SUCH_TRANSACTION -> undone;
             // Parts are kept for only a few seconds here.
             case NO_SUCH_PART -> action == Action.COMMIT;
+            // So are receipts.
+            case ROWS_CHANGED, BAD_POSITION -> action == Action.COMMIT;
             case TABLE_EXISTS -> action == Action.CREATE;
             case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN || action == Action.SORT;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.

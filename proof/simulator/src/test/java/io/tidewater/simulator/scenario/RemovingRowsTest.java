@@ -4,6 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
@@ -12,6 +13,7 @@ import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -227,6 +229,47 @@ class RemovingRowsTest {
 
         assertThatThrownBy(() -> story.await(committed)).hasMessageContaining("opened by another holder");
         assertThat(story.rows()).isEqualTo(5);
+    }
+
+    @Test
+    void aReplacementOfWhatWasReadSparesARowThatArrivesWhileItsVersionIsMade() {
+        story.writeTo(0, 5);
+        Holder job = open("job");
+        Receipt read = story.await(story.client.checkpoint(ORDERS));
+        var version = story.hold(Story.uploading(ToyLake.METADATA_SUFFIX));
+        CompletableFuture<Long> committed = job.replace(2, 0, read);
+        story.untilHit(version);
+
+        story.writeTo(1, 1);
+        version.lift();
+
+        story.await(committed);
+        assertThat(story.rows()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false, 6", "0, true, 4", "1, true, 5"})
+    void aReplacementOfWhatWasReadFailsAfterALateRowOrAnErasure(int late, boolean erased, int left) {
+        try (var patient = new Story(Story.hasty().retention(Duration.ofSeconds(20)), 2)) {
+            patient.writeTo(0, 5);
+            Holder job = patient.await(Holder.open(patient.cluster, patient.newClient(), ORDERS, "job"));
+            Receipt read = patient.await(patient.client.checkpoint(ORDERS));
+            long first = Arrays.stream(patient.await(patient.client.idsIn(ORDERS)))
+                    .min()
+                    .orElseThrow();
+            patient.writeTo(1, late);
+            if (erased) {
+                patient.await(patient.client.delete(ORDERS, first, first));
+            }
+
+            assertThatThrownBy(() -> patient.await(job.replace(2, 0, read)))
+                    .hasMessageContaining("since the job read them");
+            assertThat(patient.rows()).isEqualTo(left);
+
+            Holder again = patient.await(Holder.open(patient.cluster, patient.newClient(), ORDERS, "job"));
+            patient.await(again.replace(2, 0, patient.await(patient.client.checkpoint(ORDERS))));
+            assertThat(patient.rows()).isEqualTo(2);
+        }
     }
 
     private Holder open(String name) {

@@ -1,17 +1,21 @@
 package io.tidewater.core.shard.calls;
 
+import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.port.Removal;
+import io.tidewater.core.port.RowsRead;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
@@ -22,10 +26,12 @@ import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a transaction's parts in place of the rows that pass a filter. The files are split beforehand, while appends go on, so that
@@ -47,12 +53,14 @@ public final class Replacer {
     }
 
     /**
+     * @param read the pinned name of the receipt whose rows alone may be replaced, if there is one
      * @param publishOwn has the home's own rows published
      * @param possible whether the commit could still count
      */
     CompletableFuture<Void> commit(
             Tablet home,
             Call.CommitParts call,
+            @Nullable String read,
             StagedCommit commit,
             Supplier<CompletableFuture<Void>> publishOwn,
             BooleanSupplier possible) {
@@ -63,8 +71,9 @@ public final class Replacer {
                 .thenCompose(_ -> context.resume(Futures.supplyAsync(
                         () -> parse(where, table.schemas().get(namesOf(call, table)), table),
                         context.env().background())))
-                .thenCompose(filter -> {
-                    var replacement = new TableChange.Replacement(where, namesOf(call, table), Removal.of(filter));
+                .thenCompose(filter -> rowsRead(home, read, filter).thenCompose(rows -> {
+                    var replacement = new TableChange.Replacement(
+                            where, namesOf(call, table), Removal.of(filter), rows.orElse(null));
                     Supplier<CompletableFuture<Void>> swap = () -> Futures.done()
                             .thenRun(() -> requireRight(home, call))
                             .thenCompose(_ -> publisher.publish(home, commit, replacement));
@@ -73,8 +82,33 @@ public final class Replacer {
                             .thenCompose(_ -> Futures.allOf(publishOwn.get(), checkpoints.fromTablet(1, home)))
                             .thenCompose(_ ->
                                     maintainer.run(home, RemovalJob.before(swap, replacement.removal(), possible)));
-                })
+                }))
                 .thenAccept(_ -> {});
+    }
+
+    /** The sender chooses the key, so it must lie in the table's own folders. Only an idle table of format 1 has its version elsewhere. */
+    private CompletableFuture<Optional<RowsRead>> rowsRead(Tablet home, @Nullable String read, Filter filter) {
+        if (read == null) {
+            return Futures.completed(Optional.empty());
+        }
+        TableDefinition table = home.definition();
+        BaseTable current = home.home().base();
+        Supplier<TidewaterException> unknown = () -> new TidewaterException(
+                ErrorCode.BAD_POSITION,
+                "read is not the pinned name of a receipt of " + table.name()
+                        + ", or that receipt has expired, so nothing was replaced or stored. Take a checkpoint, read it, and commit before it expires");
+        String key = PinnedName.metadataKey(table.name(), read)
+                .filter(named -> named.startsWith(TableFolders.of(table).stem()) || named.equals(current.metadataKey()))
+                .filter(named -> context.env().store().buckets().numberOf(named).isPresent())
+                .orElseThrow(unknown);
+        return context.resume(context.env().lake().countIn(table, key, filter)).thenApply(rows -> {
+            RowsRead found = rows.orElseThrow(unknown);
+            if (found.sequence() > 0) {
+                // This refuses a version from history that an accepted loss has undone.
+                current.sequenceOf(table, found.position().toString(), found.position());
+            }
+            return rows;
+        });
     }
 
     /** The filter follows its columns through renames, as the holder's rows do. After any other change it is a conflict. */

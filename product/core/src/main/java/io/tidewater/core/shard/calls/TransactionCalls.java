@@ -25,6 +25,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Opening, listing and deleting transactions, and committing staged parts. Their rows come as appends. */
 public final class TransactionCalls {
@@ -36,7 +38,7 @@ public final class TransactionCalls {
     private final Replacer replacer;
 
     /** A commit may take longer than a call is held. It goes on, and the next copy joins it. */
-    private final Map<Call.CommitParts, CompletableFuture<Reply>> underWay = new HashMap<>();
+    private final Map<Call<?>, CompletableFuture<Reply>> underWay = new HashMap<>();
 
     public TransactionCalls(
             ShardContext context,
@@ -91,9 +93,17 @@ public final class TransactionCalls {
     }
 
     public CompletableFuture<Reply> commit(Call.CommitParts call) {
+        return joinOrStart(call, () -> tryToCommit(call, null));
+    }
+
+    public CompletableFuture<Reply> commit(Call.CommitIfUnchanged call) {
+        return joinOrStart(call, () -> tryToCommit(call.commit(), call.read()));
+    }
+
+    private CompletableFuture<Reply> joinOrStart(Call<?> call, Supplier<CompletableFuture<Reply>> start) {
         CompletableFuture<Reply> reply = underWay.get(call);
         if (reply == null) {
-            reply = tryToCommit(call);
+            reply = start.get();
             underWay.put(call, reply);
             reply.whenComplete((_, _) -> underWay.remove(call));
         }
@@ -101,13 +111,13 @@ public final class TransactionCalls {
     }
 
     /** Whatever stopped this copy, an earlier one may be stored. Only the state after a write can say (rule R6). */
-    private CompletableFuture<Reply> tryToCommit(Call.CommitParts call) {
+    private CompletableFuture<Reply> tryToCommit(Call.CommitParts call, @Nullable String read) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         return lookup.expected(
                         ref, home -> settled(home, call).isEmpty() && (call.replace() == null || !home.hasIntent()))
                 .thenCompose(home -> settled(home, call)
                         .map(Futures::completed)
-                        .orElseGet(() -> publish(home, call)
+                        .orElseGet(() -> publish(home, call, read)
                                 .exceptionallyCompose(failure -> lookup.confirmed(ref)
                                         .thenApply(now -> settled(now, call)
                                                 .orElseThrow(() -> TidewaterException.from(failure))))))
@@ -130,7 +140,7 @@ public final class TransactionCalls {
                                                         + ", so nothing was committed. It is another table's, is committed already, or has waited longer than part-retention")));
     }
 
-    private CompletableFuture<Outcome> publish(Tablet home, Call.CommitParts call) {
+    private CompletableFuture<Outcome> publish(Tablet home, Call.CommitParts call, @Nullable String read) {
         var commit = new StagedCommit(
                 call.name(),
                 call.token(),
@@ -145,6 +155,7 @@ public final class TransactionCalls {
                 : replacer.commit(
                         home,
                         call,
+                        read,
                         commit,
                         () -> publishEarlierCommits(home),
                         () -> settled(home, call).isEmpty());
