@@ -55,11 +55,14 @@ class LayersTest {
             core.shard.calls       | core.shard.ingest core.shard.deletion core.shard.definition core.arrival
             core.shard             | core.shard.calls
 
-            core.control           | core.loss
-            core.node              | core.shard core.pool core.control core.connection
+            core.control.identity   | core.runtime
+            core.control.membership | core.control.identity core.loss
+            core.control.placement  | core.control.membership
+            core.control.buckets    | core.control.membership
+            core.node              | core.shard core.pool core.control.placement core.control.buckets core.connection
 
             lake                   | core.rows parquet
-            repair                 | lake core.pack core.shard.state core.control
+            repair                 | lake core.pack core.control.buckets
             server                 | core.node core.scan lake formats client s3
             blob                   | s3
             cluster                | server blob

@@ -10,7 +10,7 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Group;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.core.control.NewBuckets;
+import io.tidewater.core.control.buckets.NewBuckets;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Levels;

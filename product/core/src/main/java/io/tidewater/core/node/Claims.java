@@ -8,7 +8,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.control.Membership;
+import io.tidewater.core.control.membership.Membership;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -336,10 +336,10 @@ final class Claims {
         if (claim == null
                 || claim.equals(UpgradeFences.NOBODYS)
                 || claim.address().equals(mine.address())
-                || membership.isDead(claim.address())) {
+                || membership.peers().isDead(claim.address())) {
             return Takeover.Verdict.DISPLACE;
         }
-        NodeStatus claimant = membership.statusOf(claim.address());
+        NodeStatus claimant = membership.peers().statusOf(claim.address());
         if (claimant == null) {
             return Takeover.Verdict.UNSURE;
         }
@@ -400,7 +400,7 @@ final class Claims {
             loop.resume(loop.cancelAfter(timeout, peers.send(successor, List.of(new Call.AdoptShard(id.name())))))
                     .whenComplete((replies, failure) -> {
                         if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {
-                            membership.heard(pong.status());
+                            membership.detector().heard(pong.status());
                         }
                         enter(id, null);
                     });

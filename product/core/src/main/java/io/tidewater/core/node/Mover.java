@@ -3,10 +3,10 @@ package io.tidewater.core.node;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.control.ClusterView;
-import io.tidewater.core.control.Membership;
-import io.tidewater.core.control.Placement;
-import io.tidewater.core.control.RoutingTable;
+import io.tidewater.core.control.membership.Membership;
+import io.tidewater.core.control.placement.ClusterView;
+import io.tidewater.core.control.placement.Placement;
+import io.tidewater.core.control.placement.RoutingTable;
 import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -63,7 +63,7 @@ final class Mover {
      * Otherwise the first node up after a power cut would replay every shard, and then hand most of them on.
      */
     void start() {
-        formerShards = membership.formerShards();
+        formerShards = membership.heartbeat().formerShards();
         formerShards.forEach(map::learn);
         if (formerShards.isEmpty()) {
             recovered.complete(null);
@@ -161,7 +161,7 @@ final class Mover {
         var reached = new ClusterView(
                 view.map(),
                 view.live().stream()
-                        .filter(node -> node.equals(self) || membership.reaches(node.address()))
+                        .filter(node -> node.equals(self) || membership.peers().reaches(node.address()))
                         .toList(),
                 view.silent());
         if (reached.takers().isEmpty()
@@ -180,7 +180,7 @@ final class Mover {
                 .forEach((name, to) -> claims.served(name).ifPresent(shard -> {
                     if (!overdue) {
                         handOver(shard, to, false);
-                    } else if (membership.confirms(to.address())) {
+                    } else if (membership.pinger().confirms(to.address())) {
                         // This process is about to end, whether or not the successor is ready.
                         claims.handOverNow(shard, to);
                     }
@@ -194,8 +194,9 @@ final class Mover {
             packed.add(shard);
             loop.schedule(timing.discovery(), () -> packed.remove(shard));
         }
-        if ((hurried || packed.contains(shard)) && membership.confirms(to.address())) {
-            claims.handOver(shard, to, () -> membership.reaches(to.address()) && routingTable.mayHaveShards(to));
+        if ((hurried || packed.contains(shard)) && membership.pinger().confirms(to.address())) {
+            claims.handOver(
+                    shard, to, () -> membership.peers().reaches(to.address()) && routingTable.mayHaveShards(to));
         }
     }
 }

@@ -13,12 +13,13 @@ import io.tidewater.core.arrival.Delivery;
 import io.tidewater.core.arrival.Request;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
-import io.tidewater.core.control.Capacity;
-import io.tidewater.core.control.LevelKeeper;
-import io.tidewater.core.control.Membership;
-import io.tidewater.core.control.PeerTransport;
-import io.tidewater.core.control.Trials;
+import io.tidewater.core.control.buckets.NewBuckets;
 import io.tidewater.core.control.buckets.SpareRecords;
+import io.tidewater.core.control.buckets.Trials;
+import io.tidewater.core.control.membership.LevelKeeper;
+import io.tidewater.core.control.membership.Membership;
+import io.tidewater.core.control.membership.PeerTransport;
+import io.tidewater.core.control.placement.Capacity;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -92,9 +93,9 @@ public final class Node {
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.capacity = new Capacity(env.cores());
-        this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership::peersLevels);
+        this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership.peers()::levels);
         env.transport().admitBy(membership.handshake());
-        this.peers = new PeerTransport(address, env, membership, this::handleOwn);
+        this.peers = new PeerTransport(address, env, membership.peers(), this::handleOwn);
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
         this.relaying = new Relaying(address, routes, env.transport(), membership.handshake());
@@ -146,7 +147,8 @@ public final class Node {
                                     levels,
                                     peers,
                                     relaying.waits());
-                            return membership.join(cluster);
+                            NewBuckets.watch(env, cluster);
+                            return membership.join();
                         },
                         env.loop())
                 .thenAcceptAsync(
@@ -259,7 +261,7 @@ public final class Node {
 
     /** Names a queue that peers' pings pass through, so that the node can tell being swamped from being cut off. */
     public void watchForLag(Executor queue) {
-        membership.watchForLag(queue);
+        membership.delay().watchForLag(queue);
     }
 
     /** Names what tells how much of its cores the machine really gets. */
@@ -268,7 +270,7 @@ public final class Node {
     }
 
     public boolean hasMetPeers() {
-        return membership.hasMetPeers();
+        return membership.partition().hasMetPeers();
     }
 
     public RouteFeed routes() {
@@ -298,6 +300,7 @@ public final class Node {
      */
     public CompletableFuture<String> ousted() {
         return membership
+                .heartbeat()
                 .ousted()
                 .applyToEither(levels.outdated(), reason -> reason)
                 .applyToEither(objection, reason -> reason);
@@ -355,7 +358,7 @@ public final class Node {
                 if (!started) {
                     throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
                 }
-                membership.called(called);
+                membership.heartbeat().called(called);
                 step();
             } catch (RuntimeException e) {
                 refuse(caller, e);
@@ -384,7 +387,7 @@ public final class Node {
                                 reply.complete(failure == null ? known : Reply.Failure.of(failure)));
             case Call.Ping ping -> {
                 membership.handshake().check(ping.sender());
-                membership.pingedBy(ping.sender());
+                membership.detector().pingedBy(ping.sender());
                 reply.complete(new Reply.Pong(status()));
             }
             case Call.PrepareShard coming -> report(controller().prepare(coming.shard()), reply);
@@ -417,7 +420,7 @@ public final class Node {
     /** A process that dies resets its connections, and a ping now finds that nothing listens there. */
     private void connectionBroke() {
         if (started) {
-            membership.announce();
+            membership.pinger().announce();
         }
     }
 

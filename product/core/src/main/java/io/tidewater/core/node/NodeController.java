@@ -10,16 +10,16 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.PeerWaits;
-import io.tidewater.core.control.Capacity;
-import io.tidewater.core.control.ClusterView;
-import io.tidewater.core.control.Cooldown;
-import io.tidewater.core.control.LevelKeeper;
-import io.tidewater.core.control.Membership;
-import io.tidewater.core.control.Placement;
-import io.tidewater.core.control.Placer;
-import io.tidewater.core.control.RoutingTable;
-import io.tidewater.core.control.StoreAccess;
-import io.tidewater.core.control.StoreWaits;
+import io.tidewater.core.control.buckets.StoreAccess;
+import io.tidewater.core.control.buckets.StoreWaits;
+import io.tidewater.core.control.membership.LevelKeeper;
+import io.tidewater.core.control.membership.Membership;
+import io.tidewater.core.control.placement.Capacity;
+import io.tidewater.core.control.placement.ClusterView;
+import io.tidewater.core.control.placement.Cooldown;
+import io.tidewater.core.control.placement.Placement;
+import io.tidewater.core.control.placement.Placer;
+import io.tidewater.core.control.placement.RoutingTable;
 import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -165,15 +165,18 @@ final class NodeController implements Claims.Listener {
                 mine.run(),
                 startedAtMillis,
                 ++beat,
-                !cooldown.areRecent() && !membership.isLagging() && !isAside(),
+                !cooldown.areRecent() && !membership.delay().isLagging() && !isAside(),
                 cooldown.areRecent(),
-                membership.explainsSilence() || !recovered().isDone(),
-                draining || membership.isIsolated(),
+                membership.partition().explainsSilence() || !recovered().isDone(),
+                draining || membership.partition().isIsolated(),
                 storeAccess.works(),
                 capacity.load(),
                 shards,
                 pools.workers().status(failing),
-                node.stalls().found().after(membership.isolation()).after(membership.twin()),
+                node.stalls()
+                        .found()
+                        .after(membership.partition().isolation())
+                        .after(membership.heartbeat().twin()),
                 node.env().level().newest(),
                 report());
     }
@@ -185,7 +188,7 @@ final class NodeController implements Claims.Listener {
                 load,
                 pools.isFlooded(),
                 peerWaits,
-                membership.latelyFoundDead(),
+                membership.peers().latelyFoundDead(),
                 storeWaits.figures(),
                 storeWaits.doubts(),
                 storeWaits.uploadMillis(),
@@ -209,7 +212,7 @@ final class NodeController implements Claims.Listener {
 
     Reply.Status clusterStatus() {
         resurvey();
-        boolean settled = membership.isComplete()
+        boolean settled = membership.peers().isComplete()
                 && routingTable.allServed()
                 && placementOf(view).isSettled();
         return new Reply.Status(
@@ -316,7 +319,7 @@ final class NodeController implements Claims.Listener {
                         .collect(Collectors.groupingBy(
                                 Shard::bucket, Collectors.mapping(Shard::waitingForStore, Collectors.toList()))),
                 writeBytes.length == 0 ? 0 : writeBytes[writeBytes.length / 2],
-                membership.neighbours());
+                membership.peers().neighbours());
         storeWaits.measureUploads(
                 isAside() || (isPlacer() && !placer.map().aside().isEmpty()));
         // It fades over ten seconds, since the halves of a shard that has just split begin to count from nothing.
@@ -325,17 +328,19 @@ final class NodeController implements Claims.Listener {
                 claims.served().stream().mapToLong(Shard::loadNow).sum());
         relayed.read().forEach((peer, calls) -> {
             if (calls.calls() >= CALLS_TO_JUDGE_BY) {
-                membership.relayed(peer, calls.meanNanos(), load);
+                membership.latency().relayed(peer, calls.meanNanos(), load);
             } else if (calls.oldestNanos() > 0 && calls.calls() == 0) {
-                membership.stillRelaying(peer);
+                membership.latency().stillRelaying(peer);
             }
         });
-        peerWaits = membership.sampleWaits();
+        peerWaits = membership.latency().sampleWaits();
         if (storeWaits.doubts()
                 || peerWaits.stream()
                         .anyMatch(wait -> wait.lowMillis() > timing.tick().toMillis())) {
             // In a large cluster their turn for a ping may be seconds away.
-            Placer.judgesIn(view).filter(judge -> !judge.equals(mine.address())).forEach(membership::announceTo);
+            Placer.judgesIn(view)
+                    .filter(judge -> !judge.equals(mine.address()))
+                    .forEach(membership.pinger()::announceTo);
         }
     }
 
@@ -348,9 +353,9 @@ final class NodeController implements Claims.Listener {
             if (mover.evacuate(self, view, this::placementOf)) {
                 drained.complete(null);
             }
-        } else if (membership.isIsolated() && !view.takers().isEmpty()) {
+        } else if (membership.partition().isIsolated() && !view.takers().isEmpty()) {
             claims.served().forEach(shard -> shard.close("this node has long been cut from most of the cluster"));
-        } else if (membership.isComplete()) {
+        } else if (membership.peers().isComplete()) {
             placer.review(self, view, () -> placementOf(view));
             mover.takeOrphans(self, view, storeWaits.isSlowEverywhere());
             unfinished = mover.followMap(self, view) || !routingTable.orphans().isEmpty() || isPlacer();
@@ -359,7 +364,7 @@ final class NodeController implements Claims.Listener {
                 loop.nanoTime() + (unfinished ? 0 : timing.failureTimeout().toNanos());
         if (announceDue) {
             announceDue = false;
-            membership.announce();
+            membership.pinger().announce();
         }
     }
 
@@ -372,10 +377,10 @@ final class NodeController implements Claims.Listener {
         self = status();
         view = new ClusterView(
                 placer.map(),
-                Stream.concat(membership.livePeers().stream(), Stream.of(self))
+                Stream.concat(membership.peers().live().stream(), Stream.of(self))
                         .sorted(Comparator.comparing(NodeStatus::address))
                         .toList(),
-                membership.deadPeers());
+                membership.peers().dead());
         routingTable.update(view);
         pools.workers().share(view.live().indexOf(self), view.live().size());
     }

@@ -1,8 +1,8 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
-import io.tidewater.core.control.ClusterView;
-import io.tidewater.core.control.Membership;
+import io.tidewater.core.control.membership.Membership;
+import io.tidewater.core.control.placement.ClusterView;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.snapshot.Snapshot;
@@ -102,7 +102,7 @@ final class Standby {
         this.map = map;
         this.membership = membership;
         this.replay = replay;
-        this.busy = () -> hurried.getAsBoolean() || membership.isLagging();
+        this.busy = () -> hurried.getAsBoolean() || membership.delay().isLagging();
         this.mirror = new PackMirror(env, node.counters(), busy);
         this.sweeper = new CacheSweeper(env);
         this.enabled = node.settings().standby();
@@ -177,7 +177,7 @@ final class Standby {
         }
         packsChanged |= !watch.packs.equals(watch.start.packs());
         watch.packs = watch.start.packs();
-        if (!membership.isLate(watch.owner)) {
+        if (!membership.peers().isLate(watch.owner)) {
             watch.lateNanos = null;
             if (watch.start.heldBytes() > 0 && heldBytes() > memory.limitBytes()) {
                 watch.start.forget(status.snapshotPosition());
@@ -208,7 +208,7 @@ final class Standby {
         watch.start = null;
         // An owner that is only cut from this node goes on writing, and a claim would follow it one object at a time.
         return start.finish(watch.lateNanos != null
-                && membership.isDead(watch.owner)
+                && membership.peers().isDead(watch.owner)
                 && env.loop().nanoTime() - watch.lateNanos < 2 * timeoutNanos);
     }
 }

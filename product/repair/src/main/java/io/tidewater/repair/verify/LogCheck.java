@@ -2,7 +2,7 @@ package io.tidewater.repair.verify;
 
 import static io.tidewater.api.time.Futures.await;
 
-import io.tidewater.core.control.Trials;
+import io.tidewater.core.control.buckets.Trials;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;

@@ -5,7 +5,7 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.control.Trials;
+import io.tidewater.core.control.buckets.Trials;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
