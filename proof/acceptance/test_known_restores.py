@@ -11,7 +11,6 @@ from harness import CLEAN_ENV, PATIENCE_S
 from known import known, the_fault
 from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_written_positions
-from test_after_a_loss import stage_across_the_loss_of_a_column
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
 
 
@@ -43,14 +42,6 @@ def test_a_table_whose_log_is_gone_is_restored_from_its_iceberg_files(frail: Fra
 
     with the_fault():
         assert report["tables"] == len(tables)
-
-
-@known("N241: a client of 0.3 names a schema only by its number")
-def test_an_old_clients_part_for_a_lost_column_is_refused(frail: FrailCluster) -> None:
-    errors, _, _ = stage_across_the_loss_of_a_column(frail, str(release(FORMAT_3) / "tidewater"))
-
-    with the_fault():
-        assert b"error" in errors
 
 
 @known("N249: a backup holds the logged rows of all of a table's tablets at once")

@@ -72,15 +72,6 @@ def test_a_commit_that_knew_a_dropped_column_does_not_fill_its_namesake(cluster:
     assert cluster.count(table) == 2
 
 
-def test_a_handle_without_a_schema_serves_until_a_name_is_in_doubt(cluster: Cluster, table: str) -> None:
-    cluster.run("table", "rename-column", table, "id", "number")
-    handle = commit(cluster, table, opened(cluster, table).split(".s")[0], [{"number": 3}])
-    pass_the_name_on(cluster, table)
-
-    assert "open the transaction again" in commit(cluster, table, handle.split(".s")[0], [{"day": 9}], expect=1)
-    assert stored(cluster, table) == [*FIRST_ROWS, (3, None, None)]
-
-
 def test_an_empty_input_empties_no_day_unless_that_is_asked_for(cluster: Cluster, table: str) -> None:
     handle = opened(cluster, table)
     replace = ["--replace", "day = 5", "--yes"]

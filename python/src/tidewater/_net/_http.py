@@ -26,6 +26,9 @@ _CODE_OF_STATUS = {
 _PROBE_AFTER_SECONDS = 3
 _ACCEPTED_WITHIN_SECONDS = 4
 
+# The newest version that this client speaks. A node of 0.4 ignores it, and speaks version 1.
+_PROTOCOL = {"Tidewater-Protocol": "2"}
+
 # The sockets of the dial that this task is making. aiohttp tells nothing between a connection and its handshake.
 _DIALLED: ContextVar[list[socket.socket]] = ContextVar("dialled")
 
@@ -121,7 +124,7 @@ class Http:
         url = f"{address}/v1/connect?encoding=json"
         with connection_faults(address):
             try:
-                return WebSocket(address, await self._session.ws_connect(url, max_msg_size=0))
+                return WebSocket(address, await self._session.ws_connect(url, headers=_PROTOCOL, max_msg_size=0))
             except aiohttp.WSServerHandshakeError as refused:
                 if refused.status not in (401, 403):
                     raise _refusal(address, refused.status, b"") from None

@@ -71,7 +71,11 @@ def reply_in(kind: int, body: bytes) -> Message:
     if kind == Kind.REPLY_WITH_ROWS:
         end = _LENGTH.size + int.from_bytes(body[: _LENGTH.size])
         return dict(json.loads(body[_LENGTH.size : end]), rows=memoryview(body)[end:])
-    return dict(json.loads(body))
+    reply = dict(json.loads(body))
+    if reply.get("code") == "commit_forgotten" and "next_offset" in reply:
+        # The batch's place was filled under its own token, and this client never sends other rows to a used place.
+        return {"result": "appended", "next_offset": reply["next_offset"]}
+    return reply
 
 
 def messages(frames: list[Frame]) -> Iterator[bytes]:

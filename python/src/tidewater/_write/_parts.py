@@ -54,6 +54,12 @@ class Part(NamedTuple):
         return f"{self.id}.{self.batches}" if self.batches else _EMPTY
 
 
+def _draw_id() -> str:
+    """A UUID with the mark which says that its last eight digits are kept for a stamp (docs/connection.md)."""
+    drawn = str(uuid.uuid4())
+    return f"{drawn[:13]}-8e57-f{drawn[20:28]}00000000"
+
+
 def start(session: Session, call: Message) -> Callable[[], Message]:
     """Sends a call, and gives a function that waits for its reply."""
 
@@ -77,7 +83,9 @@ class PartWriter:
         self.changes = 0
         self._session = session
         self._fitter = fitter.latest
-        self._id = str(uuid.uuid4())
+        self._id = _draw_id()
+        # Those of the batches that are staged so far. A node below level 5 gives none.
+        self._stamps: list[int | None] = []
         self._append = table.call("append", 0) | {"token": token, "offset": 0, "schema_id": table.schema_id}
         self._held: list[Batch] = []
         self._weight = 0
@@ -107,8 +115,13 @@ class PartWriter:
         """Waits until every row is staged."""
         self._send_held()
         while self._under_way:
-            self._under_way.popleft()()
-        return Part(self._id, self.batches)
+            self._await_oldest()
+        stamps = [each for each in self._stamps if each is not None]
+        stamp = sum(stamps) % 2**32 if len(stamps) == self.batches else 0
+        return Part(f"{self._id[:-8]}{stamp:08x}", self.batches)
+
+    def _await_oldest(self) -> None:
+        self._stamps.append(self._under_way.popleft()().get("stamp"))
 
     def call_with_held(self, purpose: str, name: str, sequence: int, cursor: str | None) -> Message:
         """The append that carries the rows which have not been sent."""
@@ -124,7 +137,7 @@ class PartWriter:
     def _send_held(self) -> None:
         if self._held:
             if len(self._under_way) == _BATCHES_AT_ONCE:
-                self._under_way.popleft()()
+                self._await_oldest()
             self._under_way.append(start(self._session, self.call_with_held("part", self._id, self.batches, None)))
             self.batches += 1
 

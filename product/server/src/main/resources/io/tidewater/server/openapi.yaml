@@ -31,6 +31,7 @@ paths:
       summary: Becomes a WebSocket that carries calls, each with a reply of its own. See docs/connection.md.
       parameters:
         - {name: encoding, in: query, schema: {enum: [cbor, json]}}
+        - {name: Tidewater-Protocol, in: header, description: The newest version that the client speaks. Send 2., schema: {type: integer, minimum: 1}}
         - {name: Tidewater-Routing, in: header, schema: {enum: [direct]}}
       responses:
         '101': {description: The connection is a WebSocket}
@@ -1003,6 +1004,7 @@ components:
         message: {type: string}
         retry_after_millis: {type: integer, format: int64}
         route: {$ref: '#/components/schemas/Route'}
+        next_offset: {type: integer, format: int64, description: 'Only on a connection, with commit_forgotten. See docs/connection.md.'}
     DoneReply:
       type: object
       required: [result]
@@ -1125,7 +1127,8 @@ components:
       required: [result, next_offset]
       properties:
         result: {const: appended}
-        unverified: {type: boolean, description: 'Only on a connection. Nothing was stored, since those offsets have rows, and the node cannot tell whether they are these.'}
+        unverified: {type: boolean, description: 'Only in version 1 of a connection, in place of commit_forgotten.'}
+        stamp: {type: integer, format: int64, description: 'For a batch of a part. See docs/connection.md.'}
         next_offset: {type: integer, format: int64}
     TransactionReply:
       type: object

@@ -16,11 +16,13 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.FrameReader;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes with a small budget, spoken to by the Java client and by the JDK's own WebSocket. */
 @Timeout(120)
@@ -170,6 +174,31 @@ class ConnectionTest {
         eventually("their bytes are given back", () -> http.metric("tidewater_request_bytes") == 0);
     }
 
+    /** The owner remembers its last 8,192 batches, so it cannot compare the one that comes last. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "3"})
+    void otherRowsAtAUsedOffsetAreNotAcknowledgedFromVersionTwo(String version) throws InterruptedException {
+        try (var job = new Job("web.version" + version, version)) {
+            for (int first = 0; first < 9_000; first += 1_000) {
+                for (int at = first; at < first + 1_000; at++) {
+                    job.send(new Frame.Append(
+                            at + 2, 0, at, at + 1, null, Http.rows(at, at + 1).getBytes(StandardCharsets.UTF_8)));
+                }
+                for (int answers = 0; answers < 1_000; ) {
+                    answers += job.next() instanceof Frame.Answer ? 1 : 0;
+                }
+            }
+
+            job.send(new Frame.Append(1, 0, 3, 9_001, null, Http.rows(103, 104).getBytes(StandardCharsets.UTF_8)));
+
+            Reply reply = ((Frame.Answer) job.next()).reply();
+            var unverified = new Reply.Appended(4, true, null);
+            assertThat(reply).isEqualTo(version.isEmpty() ? unverified : unverified.asFailure());
+            assertThat(job.hello.protocol()).isEqualTo(version.isEmpty() ? null : 2);
+            assertThat(ProtocolVersion.fromNode(reply)).isEqualTo(unverified);
+        }
+    }
+
     /** A connection in JSON to the owner of a new table, with a stream of it bound to the number 0. */
     private static final class Job implements WebSocket.Listener, AutoCloseable {
         private static final FrameCodec JSON = FrameCodec.json();
@@ -180,18 +209,26 @@ class ConnectionTest {
         private final FrameReader reader = new FrameReader(JSON, false, frames::add);
         private final WebSocket socket;
 
+        final Frame.Hello hello;
+
         Job(String name) throws InterruptedException {
+            this(name, "2");
+        }
+
+        /** @param version empty for a client of release 0.4, which names none */
+        Job(String name, String version) throws InterruptedException {
             var table = TableName.parse(name);
             String id = http.createTable(name);
             address = http.get("/v1/tables/" + name + "/manifest")
                     .ok()
                     .findValue("owner")
                     .asText();
-            socket = http.client()
-                    .newWebSocketBuilder()
+            WebSocket.Builder upgrade = http.client().newWebSocketBuilder();
+            socket = (version.isEmpty() ? upgrade : upgrade.header(ProtocolVersion.HEADER, version))
                     .buildAsync(URI.create(address.replace("http", "ws") + "/v1/connect?encoding=json"), this)
                     .join();
-            assertThat(((Frame.Hello) next()).node()).isEqualTo(address);
+            hello = (Frame.Hello) next();
+            assertThat(hello.node()).isEqualTo(address);
             send(new Frame.Request(1, new Call.OpenStream(table, id, 0, "job", "writer", 0)));
             long token =
                     ((Reply.Opened) ((Frame.Answer) next()).reply()).stream().token();

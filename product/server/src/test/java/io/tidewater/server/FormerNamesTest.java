@@ -35,7 +35,7 @@ class FormerNamesTest {
     private final Tidewater client;
 
     FormerNamesTest(SharedCluster shared) {
-        client = Tidewater.connect(shared.first.address());
+        client = Tidewater.builder(shared.first.address()).abandonWritersAtEnd().build();
     }
 
     @AfterEach

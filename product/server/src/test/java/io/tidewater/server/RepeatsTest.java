@@ -2,10 +2,13 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.transaction.Part;
 import io.tidewater.client.Tidewater;
 import java.net.http.HttpResponse;
 import java.util.Base64;
@@ -183,6 +186,35 @@ class RepeatsTest {
         handle = open();
         append(2, row.replace("ratio", "share")).ok();
         assertThat(http.count(table)).isEqualTo(3);
+    }
+
+    @Test
+    void aHandleThatNamesNoSchemaIsRefused() {
+        handle = handle.replaceAll("\\.s\\d+$", "");
+
+        assertThat(append(0, Http.rows(0, 1)).text()).contains("bad_request", "not a whole handle");
+        assertThat(http.count(table)).isZero();
+    }
+
+    @Test
+    void aPartIsCommittedOnlyUnderTheStampOfItsStaging() {
+        try (var client = Tidewater.connect(http.address());
+                var task = client.stage(table)) {
+            task.append(List.of(Map.of("id", 1)));
+            String posted = http.post("/v1/tables/" + table + "/parts", Http.rows(2, 3))
+                    .ok()
+                    .path("part")
+                    .asText();
+            for (String name : List.of(task.finish(), posted)) {
+                Part part = Part.parse(name);
+                assertThat(part).isNotEqualTo(part.unstamped());
+                assertThatThrownBy(() -> client.transaction(table, "job")
+                                .commit(null, List.of(part.stamped(1).toString())))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.NO_SUCH_PART);
+                client.transaction(table, "job").commit(null, List.of(name));
+            }
+        }
+        assertThat(http.count(table)).isEqualTo(2);
     }
 
     @Test

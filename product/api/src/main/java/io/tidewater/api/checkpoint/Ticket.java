@@ -15,9 +15,4 @@ public record Ticket(
         String tableId,
         List<Long> generations,
         long sealedAtMillis,
-        @Nullable String origin) {
-    /** For a ticket of release 0.1, which nodes refuse. */
-    public Ticket(TableName table, String tableId, List<Long> generations, long sealedAtMillis) {
-        this(table, tableId, generations, sealedAtMillis, null);
-    }
-}
+        @Nullable String origin) {}

@@ -31,13 +31,20 @@ public sealed interface Reply {
      *
      * @param retryAfterMillis how long to wait before sending it again; absent when that would not help
      * @param route with {@link ErrorCode#MOVED}, where the answering node believes the shard to be
+     * @param nextOffset with {@link ErrorCode#COMMIT_FORGOTTEN}, the offset after a batch whose place was filled under its own token
      */
     @JsonTypeName("error")
     record Failure(
             ErrorCode code,
             String message,
             @Nullable Long retryAfterMillis,
-            @Nullable Route route) implements Reply {
+            @Nullable Route route,
+            @Nullable Long nextOffset)
+            implements Reply {
+        public Failure(ErrorCode code, String message, @Nullable Long retryAfterMillis, @Nullable Route route) {
+            this(code, message, retryAfterMillis, route, null);
+        }
+
         public static Failure of(ErrorCode code, String message) {
             Long wait = switch (code.remedy()) {
                 case WAIT -> 200L;
@@ -131,23 +138,35 @@ public sealed interface Reply {
      *
      * @param unverified true if the batch was taken for a repeat by its offsets alone, so that other rows may be stored in
      *     its place, and otherwise absent
+     * @param stamp for a part's batch, from level 5. See {@link io.tidewater.api.transaction.Part#stamped}
      */
     @JsonTypeName("appended")
-    record Appended(long nextOffset, @Nullable Boolean unverified) implements Reply {
+    record Appended(
+            long nextOffset,
+            @Nullable Boolean unverified,
+            @Nullable Long stamp) implements Reply {
         public Appended(long nextOffset) {
-            this(nextOffset, null);
+            this(nextOffset, null, null);
         }
 
         /** For a sender that chooses its own offsets, and so may have used these for other rows. It throws if this is unverified. */
         public Appended confirmed() {
             if (unverified != null) {
-                throw new TidewaterException(
-                        ErrorCode.COMMIT_FORGOTTEN,
-                        "an earlier batch has this one's place, and the node cannot tell whether it was the same. Nothing more was stored."
-                                + " If you sent these rows and this cursor there before, carry on. Otherwise open the stream again and go by"
-                                + " its next_offset, or give the part a new id");
+                throw asFailure().toException();
             }
             return this;
+        }
+
+        /** What such a sender is told in place of an unverified reply. */
+        public Failure asFailure() {
+            return new Failure(
+                    ErrorCode.COMMIT_FORGOTTEN,
+                    "an earlier batch has this one's place, and the node cannot tell whether it was the same. Nothing more was stored."
+                            + " If you sent these rows and this cursor there before, carry on. Otherwise open the stream again and go by"
+                            + " its next_offset, or give the part a new id",
+                    null,
+                    null,
+                    nextOffset);
         }
     }
 

@@ -3,7 +3,6 @@ package io.tidewater.cli.rows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
-import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
@@ -165,8 +164,8 @@ public final class TransactionCommand implements Group {
                         ErrorCode.BAD_REQUEST,
                         "give either rows (files, - for standard input, or --part) or --no-rows to store only the cursor");
             }
-            var given = WriterHandle.parse(handle);
-            var next = CommitHandle.parse(given.right());
+            var writer = WriterHandle.parse(handle);
+            var next = CommitHandle.parse(writer.right());
             List<Part> staged = parts.stream()
                     .flatMap(list -> Stream.of(list.split(",", -1)))
                     .map(Part::parse)
@@ -176,7 +175,6 @@ public final class TransactionCommand implements Group {
                 throw new TidewaterException(
                         ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + of.table);
             }
-            WriterHandle writer = given.schemaId() == null ? withNewestNames(given, now) : given;
             TableDefinition known = writer.view(now);
             if (replace == null ? consent.isDryRun() : !consent.isGivenAlready()) {
                 String deed = replace == null
@@ -220,19 +218,6 @@ public final class TransactionCommand implements Group {
                             + (staged.isEmpty() ? "" : " and " + Words.counted(staged.size(), "part")) + " to "
                             + of.table + ", as commit " + number + ".");
         }
-    }
-
-    /** For a handle that does not say when it was opened, which is safe only while each name has had one meaning. */
-    private static WriterHandle withNewestNames(WriterHandle handle, TableDefinition table) {
-        for (int id = 0; id < table.schemaId(); id++) {
-            table.history().movedName(id).ifPresent(name -> {
-                throw new TidewaterException(
-                        ErrorCode.SCHEMA_CONFLICT,
-                        "the name " + Lexer.show(name) + " has meant two columns of " + table.name()
-                                + ", and a handle from an earlier release does not say which: open the transaction again, and go by its cursor");
-            });
-        }
-        return WriterHandle.of(handle.right(), table);
     }
 
     private static AtomicLoad loadOf(List<Path> files, InputFlags flags, Session session, Terminal terminal)

@@ -19,6 +19,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.client.link.Links;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.protocol.routing.Admission;
 import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.protocol.routing.Transport;
@@ -70,6 +71,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     private static HttpHeaders headersOf(HttpOptions options) {
         var headers = new DefaultHttpHeaders();
+        headers.set(ProtocolVersion.HEADER, ProtocolVersion.NEWEST.number());
         options.headers().forEach(headers::set);
         String token = options.token();
         if (token != null) {

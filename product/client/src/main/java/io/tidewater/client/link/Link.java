@@ -7,6 +7,7 @@ import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.protocol.routing.Transport;
 import io.tidewater.protocol.routing.Transport.Health;
 import java.util.ArrayList;
@@ -159,7 +160,7 @@ final class Link implements Dialer.Receiver {
                     links.admission().learned(routes);
                 }
                 credits.ended(outgoing);
-                outgoing.reply.complete(answer.reply());
+                outgoing.reply.complete(ProtocolVersion.fromNode(answer.reply()));
             }
         } else if (frame instanceof Frame.Allowance allowance) {
             credits.allow(allowance.bytes());

@@ -9,6 +9,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.stream.EncodedBatch;
 import io.tidewater.client.stream.StreamOptions;
@@ -41,10 +42,14 @@ public final class PartWriter {
     private final int batchBytes;
     private final int firstSchemaId;
     private final List<EncodedBatch> held = new ArrayList<>();
-    private final Deque<CompletableFuture<?>> underWay = new ArrayDeque<>();
+    private final Deque<CompletableFuture<Reply.Appended>> underWay = new ArrayDeque<>();
     private volatile TableDefinition table;
     private long heldWeight;
     private int batches;
+
+    /** The sum of the stamps so far, or null once a reply has had none. */
+    private @Nullable Long stamps = 0L;
+
     private @Nullable String ended;
 
     /** @param token that of the only holder who may commit it, or 0 */
@@ -106,10 +111,15 @@ public final class PartWriter {
                 caller,
                 operation -> operation
                         .all(underWay.stream()
-                                .map(batch -> operation.adopt(batch).thenRun(() -> {}))
+                                .map(batch -> operation.adopt(batch))
                                 .toList())
+                        .thenAccept(replies -> replies.forEach(this::addStamp))
                         .thenCompose(done -> confirmHistory(operation, table, token))
-                        .thenApply(done -> part));
+                        .thenApply(done -> stamps == null ? part : part.stamped(stamps)));
+    }
+
+    private void addStamp(Reply.Appended staged) {
+        stamps = stamps == null || staged.stamp() == null ? null : stamps + staged.stamp();
     }
 
     /**
@@ -229,7 +239,7 @@ public final class PartWriter {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, ended);
         }
         while (!underWay.isEmpty() && underWay.element().isDone()) {
-            Futures.await(underWay.element());
+            addStamp(Futures.await(underWay.element()));
             underWay.remove();
         }
     }

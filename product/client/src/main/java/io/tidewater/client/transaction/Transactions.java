@@ -17,6 +17,7 @@ import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.protocol.routing.Operation;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ public final class Transactions {
 
     /** Stages one batch as a part, for a caller that leaves its rows to the node to read. */
     public CompletableFuture<Part> stage(TableDefinition table, RowFormat format, byte[] rows) {
-        return stage(table, Ids.draw(scheduler), 0, format, rows);
+        return stage(table, Part.idFrom(Ids.draw(scheduler)), 0, format, rows);
     }
 
     CompletableFuture<Part> stage(TableDefinition table, String id, long token, RowFormat format, byte[] rows) {
@@ -107,7 +108,8 @@ public final class Transactions {
                 operation -> operation
                         .call(batchOfPart(table, id, token, 0, table.schemaId(), format, rows))
                         .thenCompose(stored -> PartWriter.confirmHistory(operation, table, token)
-                                .thenApply(done -> new Part(id, stored.nextOffset() == 0 ? 0 : 1))));
+                                .thenApply(done -> new Part(id, stored.nextOffset() == 0 ? 0 : 1)
+                                        .stamped(Objects.requireNonNullElse(stored.stamp(), 0L)))));
     }
 
     /** The table's transactions, by name. */
@@ -169,7 +171,12 @@ public final class Transactions {
     /** {@code table} is later than {@code opening} if the writer has brought columns. */
     PartWriter newPart(TableDefinition opening, TableDefinition table, long token) {
         return new PartWriter(
-                caller, table, opening.history().firstWithCurrentNames(), Ids.draw(scheduler), token, batchBytes);
+                caller,
+                table,
+                opening.history().firstWithCurrentNames(),
+                Part.idFrom(Ids.draw(scheduler)),
+                token,
+                batchBytes);
     }
 
     Caller caller() {

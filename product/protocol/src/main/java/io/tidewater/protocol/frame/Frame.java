@@ -47,8 +47,17 @@ public sealed interface Frame {
      *
      * @param node its address as routes spell it
      * @param allowance the bytes of rows that may be unanswered without an {@link Ask}
+     * @param protocol the number of the {@link ProtocolVersion}, which version 1 leaves out
      */
-    record Hello(String node, int allowance, Reply.Routes routes) implements Frame {}
+    record Hello(
+            String node,
+            int allowance,
+            Reply.Routes routes,
+            @Nullable Integer protocol) implements Frame {
+        public Hello(String node, int allowance, Reply.Routes routes) {
+            this(node, allowance, routes, null);
+        }
+    }
 
     record Answer(int id, Reply reply) implements Frame {}
 

@@ -74,7 +74,8 @@ public final class FrameCodec {
             encodeAppend(append, out);
         } else if (frame instanceof Frame.Answer answer
                 && answer.reply() instanceof Reply.Appended appended
-                && appended.unverified() == null) {
+                && appended.unverified() == null
+                && appended.stamp() == null) {
             out.accept(start(APPENDED, answer.id(), Long.BYTES, 0)
                     .putLong(appended.nextOffset())
                     .array());

@@ -36,7 +36,7 @@ class FrameReaderTest {
             new Frame.Hello("a", 100, ROUTES),
             new Frame.Answer(1, new Reply.Done()),
             new Frame.Answer(2, new Reply.Appended(13)),
-            new Frame.Answer(2, new Reply.Appended(13, true)),
+            new Frame.Answer(2, new Reply.Appended(13, true, null)),
             new Frame.Go(5),
             new Frame.Allowance(65_536),
             new Frame.News(ROUTES),

@@ -221,7 +221,7 @@ public final class CallRules {
         for (Part part : parts) {
             require(UUID.matcher(part.id()).matches(), "a part's id must be a UUID in lower case");
             within("batches", part.batches(), 1, Integer.MAX_VALUE);
-            require(ids.add(part.id()), "the commit names part " + part + " twice");
+            require(ids.add(part.unstamped().id()), "the commit names part " + part + " twice");
         }
     }
 

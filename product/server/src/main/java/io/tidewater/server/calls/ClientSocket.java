@@ -14,6 +14,7 @@ import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.SocketFailures;
@@ -38,6 +39,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     static final Budget BINDINGS = Budget.of(MemoryUse.BINDINGS, 0);
 
     private final FrameCodec codec;
+    private final ProtocolVersion version;
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
@@ -50,9 +52,10 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private long heardNanos = System.nanoTime();
     private int waiting;
 
-    ClientSocket(FrameCodec codec, Sessions.Port port, Function<Pipe, Session> opener) {
+    ClientSocket(FrameCodec codec, ProtocolVersion version, Sessions.Port port, Function<Pipe, Session> opener) {
         super(codec, true);
         this.codec = codec;
+        this.version = version;
         this.port = port;
         this.opener = opener;
         this.reader = new FrameReader(codec, true, this);
@@ -155,7 +158,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
                 return;
             }
         }
-        super.write(frame);
+        super.write(version.toClient(frame));
     }
 
     private void sendWithinBudget(int id, Reply reply, long bytes) {

@@ -10,6 +10,7 @@ import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.protocol.frame.FrameCodec;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
@@ -69,9 +70,10 @@ public final class ConnectApi {
         if (codec == null) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "encoding must be cbor or json");
         }
+        var version = ProtocolVersion.chosenFor(exchange.header(ProtocolVersion.HEADER));
         boolean direct = CallsApi.isDirect(exchange);
         Grant grant = exchange.grant();
-        exchange.upgrade(loop -> new ClientSocket(codec, port, pipe -> {
+        exchange.upgrade(loop -> new ClientSocket(codec, version, port, pipe -> {
             OfLoop shared = byLoop.computeIfAbsent(loop, this::equip);
             return shared.sessions.open(pipe, services.serviceFor(grant, direct ? null : shared.relay, peer), !direct);
         }));

@@ -2,7 +2,6 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
@@ -15,6 +14,8 @@ import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.Rows;
 import java.time.Duration;
@@ -22,8 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Streams, schemas and manifests as time passes. */
 class LongLifeTest {
@@ -40,7 +39,7 @@ class LongLifeTest {
         story.restartOwner();
 
         assertThat(story.await(writer.append(5))).isEqualTo(10);
-        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5, true));
+        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5, true, null));
         assertThat(resendFirstBatchAs("stranger")).extracting("code").isEqualTo(ErrorCode.NO_SUCH_STREAM);
         assertThat(story.rows()).isEqualTo(11);
     }
@@ -84,7 +83,7 @@ class LongLifeTest {
         story.rows();
 
         assertThat(sendAtTheStart("job", 64)).extracting("code").isEqualTo(ErrorCode.OFFSET_OVERLAP);
-        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5, true));
+        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5, true, null));
     }
 
     @Test
@@ -110,9 +109,6 @@ class LongLifeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "On a connection, nothing tells this writer from a library that repeats a batch",
-            withExceptions = MultipleFailuresError.class)
     void otherRowsInPlaceOfAForgottenBatchAreRefused() {
         Client.Writer writer = story.open("job");
         for (int batch = 0; batch < 3; batch++) {
@@ -122,9 +118,9 @@ class LongLifeTest {
         story.restartOwner();
         story.rows();
 
-        Reply reply = sendAt(3, "job", 6400);
+        var sent = (Frame.Answer) ProtocolVersion.NEWEST.toClient(new Frame.Answer(1, sendAt(3, "job", 6400)));
 
-        assertSoftly(fault -> fault.assertThat(reply).isInstanceOf(Reply.Failure.class));
+        assertThat(sent.reply()).extracting("code").isEqualTo(ErrorCode.COMMIT_FORGOTTEN);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidewater.core.format.record;
 
+import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.core.format.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public record StagedBatch(
             SavedDigest rows = batch.digest();
             return rows == null ? null : new StagedDigest(batch.schemaId(), rows.all());
         }
+    }
+
+    /** 32 bits that tell this staging from a later one of the same batch. They do not depend on keys, which a restore may change. */
+    public long stamp() {
+        return BatchDigest.chain(stagedAtMillis, index) >>> Integer.SIZE;
     }
 
     public StagedBatch(String part, int index, long token, String listKey, long rows, long stagedAtMillis) {

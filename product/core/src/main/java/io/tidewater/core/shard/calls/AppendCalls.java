@@ -232,9 +232,17 @@ public final class AppendCalls {
         private Reply replyTo(Outcome outcome) {
             if (outcome instanceof Outcome.Done done) {
                 long start = call.kind() instanceof AppendKind.Batch batch ? batch.offset() : 0;
-                return new Reply.Appended(start + record().rows(), done.unverified() ? true : null);
+                return new Reply.Appended(start + record().rows(), done.unverified() ? true : null, stamp());
             }
             return Replies.of(outcome);
+        }
+
+        /** A node of release 0.4 would not find a part by its stamped name. */
+        private @Nullable Long stamp() {
+            return call.kind() instanceof AppendKind.PartBatch part
+                            && context.env().level().current() >= 5
+                    ? tablet().staged().stampOf(part.partId(), (int) part.index())
+                    : null;
         }
 
         private void answer(Reply answer) {

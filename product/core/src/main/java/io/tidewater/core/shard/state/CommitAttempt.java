@@ -71,13 +71,14 @@ public record CommitAttempt(
             known &= whole.isPresent() || staged.wasCommitted(part);
         }
         Long replaces = StagedCommit.hashOf(call.replace());
+        List<Part> parts = call.parts().stream().map(Part::unstamped).toList();
         return new CommitAttempt(
                 call.name(),
                 call.token(),
                 call.number(),
                 call.cursor(),
-                CommitDigest.of(call.parts(), replaces),
-                known ? CommitContents.of(call.number(), call.parts(), batches, replaces) : null,
+                CommitDigest.of(parts, replaces),
+                known ? CommitContents.of(call.number(), parts, batches, replaces) : null,
                 false);
     }
 

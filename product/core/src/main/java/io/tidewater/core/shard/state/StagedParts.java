@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that are staged at a table's home. Each leaves by one record: a commit's, or one that makes garbage of it. Committed
- * ones are remembered for a while, or a late copy would bring its part back for a second commit.
+ * ones are remembered for a while, so that a repeat is confirmed and stages nothing. A copy that comes later than that is staged again,
+ * but under another {@link Part#stamped stamp} than the one that its part's name has.
  */
 public final class StagedParts {
     /** Part of the format, since it decides which logged batches the quota refuses. */
@@ -69,7 +70,7 @@ public final class StagedParts {
     }
 
     boolean wasCommitted(Part part) {
-        return committed.containsKey(new Place(part.id(), 0).fingerprint());
+        return committed.containsKey(new Place(part.unstamped().id(), 0).fingerprint());
     }
 
     public List<StagedBatch> batches() {
@@ -80,12 +81,23 @@ public final class StagedParts {
         return batches.isEmpty();
     }
 
-    /** The part's batches in order, if it has exactly that many and this holder may commit them. */
+    /** The stamp of this batch, if it is staged. */
+    public @Nullable Long stampOf(String part, int index) {
+        StagedBatch batch = batches.get(new Place(part, index));
+        return batch == null ? null : batch.stamp();
+    }
+
+    /** The part's batches in order, if it has exactly that many, they are the ones that its stamp names, and this holder may commit them. */
     public Optional<List<StagedBatch>> whole(Part part, long token) {
+        String id = part.unstamped().id();
         List<StagedBatch> found =
-                List.copyOf(batches.subMap(new Place(part.id(), 0), true, new Place(part.id(), Integer.MAX_VALUE), true)
+                List.copyOf(batches.subMap(new Place(id, 0), true, new Place(id, Integer.MAX_VALUE), true)
                         .values());
-        boolean whole = found.size() == part.batches()
+        boolean sameStaging = part.id().equals(id)
+                || part.equals(part.stamped(
+                        found.stream().mapToLong(StagedBatch::stamp).sum()));
+        boolean whole = sameStaging
+                && found.size() == part.batches()
                 && found.stream()
                         .allMatch(batch ->
                                 batch.index() < part.batches() && (batch.token() == 0 || batch.token() == token));

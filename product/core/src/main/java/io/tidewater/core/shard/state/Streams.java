@@ -341,7 +341,7 @@ public final class Streams {
 
     /**
      * Judges a batch that lies wholly below the next offset. A library numbers its own batches and repeats them unchanged, so its token and offset are proof
-     * enough: it takes an unverified duplicate for stored, and the HTTP routes do not.
+     * enough: it takes an unverified duplicate for stored, and any other sender is told {@code commit_forgotten}.
      */
     private static Verdict repeated(
             LogRecord.Append append, LiveStream stream, FormerSchemas schemas, RecentBatches recent) {

@@ -1,7 +1,6 @@
 package io.tidewater.core.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
@@ -26,10 +25,9 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a home's log makes of transactions' records. The state passes through a snapshot after each. */
 class TransactionsTest {
@@ -177,11 +175,18 @@ class TransactionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A staging call carries no date", withExceptions = MultipleFailuresError.class)
-    void aCommittedBatchIsNeverStagedAgain() {
-        boolean staged = isStagedAgainAfterManyCommitsAnd(Duration.ofHours(2));
+    void aPartThatALateCopyStagesAgainDoesNotAnswerToItsName() {
+        String id = Part.idFrom(new UUID(1, 2).toString());
+        var first = new StagedBatch(id, 0, 0, "first", 5, 1000);
+        Part name = new Part(id, 1).stamped(first.stamp());
+        log(new LogRecord.Staged(HOME, first, 1, 40));
+        assertThat(home().staged().whole(name, 1)).contains(List.of(first));
+        log(new LogRecord.Unstaged(HOME, first, List.of()));
 
-        assertSoftly(fault -> fault.assertThat(staged).isFalse());
+        log(new LogRecord.Staged(HOME, new StagedBatch(id, 0, 0, "late", 5, 1001), 2, 40));
+
+        assertThat(home().staged().isEmpty()).isFalse();
+        assertThat(home().staged().whole(name, 1)).isEmpty();
     }
 
     private boolean isStagedAgainAfterManyCommitsAnd(Duration delay) {

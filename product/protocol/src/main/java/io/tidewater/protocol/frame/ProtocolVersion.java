@@ -1,0 +1,64 @@
+package io.tidewater.protocol.frame;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of the protocol on one connection. A client names the newest that it speaks in a header of the upgrade, and the node
+ * says in its {@code hello} which it has chosen. Nodes of release 0.4 ignore the header, and speak version 1.
+ */
+public enum ProtocolVersion {
+    /** Acknowledges a batch whose place is taken even if it cannot compare the rows, and marks that reply as unverified. */
+    V1,
+
+    /** Acknowledges only what is proved to be stored. */
+    V2;
+
+    public static final String HEADER = "Tidewater-Protocol";
+    public static final ProtocolVersion NEWEST = V2;
+
+    public int number() {
+        return ordinal() + 1;
+    }
+
+    /** The version for a client that sent this header, or none. */
+    public static ProtocolVersion chosenFor(@Nullable String header) {
+        if (header == null) {
+            return V1;
+        }
+        if (!header.matches("[1-9][0-9]{0,8}")) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, HEADER + " must be a version's number, such as " + NEWEST.number());
+        }
+        return values()[Math.min(Integer.parseInt(header), NEWEST.number()) - 1];
+    }
+
+    /** The frame as a client of this version must get it. */
+    public Frame toClient(Frame frame) {
+        if (this == V1) {
+            return frame;
+        }
+        if (frame instanceof Frame.Answer answer
+                && answer.reply() instanceof Reply.Appended appended
+                && appended.unverified() != null) {
+            return new Frame.Answer(answer.id(), appended.asFailure());
+        }
+        return frame instanceof Frame.Hello hello
+                ? new Frame.Hello(hello.node(), hello.allowance(), hello.routes(), number())
+                : frame;
+    }
+
+    /**
+     * Undoes {@link #toClient} for the library, whose writers never send other rows to a place that they have used. For them, a place
+     * that was filled under their own token is proof.
+     */
+    public static Reply fromNode(Reply reply) {
+        return reply instanceof Reply.Failure failure
+                        && failure.code() == ErrorCode.COMMIT_FORGOTTEN
+                        && failure.nextOffset() != null
+                ? new Reply.Appended(failure.nextOffset(), true, null)
+                : reply;
+    }
+}
