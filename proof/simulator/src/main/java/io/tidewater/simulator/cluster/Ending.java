@@ -30,7 +30,7 @@ public final class Ending {
         long endNanos = world.nowNanos() + patience.toNanos();
         while (!outstanding.get().isEmpty()) {
             if (world.nowNanos() > endNanos) {
-                throw promise.broken(what + " after " + patience + " without faults: " + outstanding.get());
+                throw new Stall(promise, what + " after " + patience + " without faults: " + outstanding.get());
             }
             world.runFor(LOOK_EVERY);
         }
@@ -38,7 +38,7 @@ public final class Ending {
 
     public <T> T await(String what, CompletableFuture<T> outcome) {
         if (!world.runUntil(outcome::isDone, PATIENCE)) {
-            throw Promise.EverythingFinishes.broken(what + " has not finished after " + PATIENCE);
+            throw new Stall(Promise.EverythingFinishes, what + " has not finished after " + PATIENCE);
         }
         return outcome.join();
     }
@@ -75,6 +75,26 @@ public final class Ending {
         }
         client.host().kill();
         cluster.auditors().ledger().checkOffsets();
+    }
+
+    /**
+     * Audits the rows of a run that has stalled, so that the stall cannot hide a loss. Every fault is healed and every node restarted
+     * first, which ends most stalls. Gives the failure to report: the audit's if it found a fault, and otherwise the stall.
+     */
+    public AssertionError auditAfter(Stall stall) {
+        world.note(() -> "== auditing the rows after a stall");
+        try {
+            cluster.heal();
+            cluster.machines().forEach(Machine::kill);
+            cluster.machines().forEach(Machine::start);
+            useEveryTable();
+            return new AssertionError(stall.getMessage() + "\n  its rows passed the audit", stall);
+        } catch (Stall again) {
+            return new AssertionError(
+                    stall.getMessage() + "\n  its rows could not be audited: " + again.getMessage(), stall);
+        } catch (AssertionError | RuntimeException fault) {
+            return new AssertionError(fault.getMessage() + "\n  found after a stall: " + stall.getMessage(), fault);
+        }
     }
 
     /** Retention is so short in some runs that a merge can overtake even a quick reader. */

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.simulator.cluster.Stall;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Promise;
@@ -87,6 +88,7 @@ public final class RandomRun {
         bringBack(cluster);
 
         var ending = new Ending(cluster);
+        try {
         ending.awaitNone(Promise.EverythingFinishes, Ending.PATIENCE, "unfinished", workload::unfinished);
         new LastingDamage(cluster, workload).inflictByChance();
         workload.killClients();
@@ -100,6 +102,10 @@ public final class RandomRun {
         ending.awaitCleanBucket();
         if (Expiry.runIn(seed)) {
             Expiry.play(cluster, ending);
+        }
+        } catch (Stall stall) {
+            workload.killClients();
+            throw ending.auditAfter(stall);
         }
         cluster.machines().forEach(Machine::kill);
     }
