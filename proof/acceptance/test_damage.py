@@ -141,7 +141,7 @@ def test_a_cluster_of_a_newer_format(frail: FrailCluster) -> None:
     frail.start_nodes()
     restart_with(frail, raise_the_version, "cluster")
     assert all(node.wait(PATIENCE_S) != 0 for node in frail.nodes)
-    assert "object cluster has format version 6, and this release reads versions 1 to 4: upgrade" in frail.log()
+    assert "object cluster has format version 6, and this release reads versions 1 to 5: upgrade" in frail.log()
 
 
 def test_a_store_that_ignores_put_if_absent(frail: FrailCluster) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -80,6 +81,13 @@ def refusal_to_restore(cluster: FrailCluster) -> str:
     return (report.stdout + report.stderr).decode()
 
 
+def open_as_a_copy(cluster: FrailCluster) -> None:
+    """Starts nodes whose disks have never seen the store."""
+    for number in range(len(cluster.urls)):
+        shutil.rmtree(cluster.directory / str(number))
+    cluster.start_nodes("--sweep-interval", "200ms")
+
+
 def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) -> None:
     frail.start_nodes()
     create(frail)
@@ -94,7 +102,7 @@ def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) 
     assert TABLE in refusal_to_restore(frail)
     assert copy(frail) == torn
 
-    frail.start_nodes("--sweep-interval", "200ms")
+    open_as_a_copy(frail)
     frail.await_status(f"(?s)^degraded.*{TABLE} cannot be read: object objects/")
     frail.run("table", "drop", TABLE, "--yes")
     frail.await_status("^healthy")
@@ -118,7 +126,7 @@ def test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_health
     assert lacking in refusal_to_restore(frail)
     assert copy(frail) == torn
 
-    frail.start_nodes("--sweep-interval", "200ms")
+    open_as_a_copy(frail)
     frail.await_status(f"(?s)^degraded.*{re.escape(named)}")
     frail.on_object("PUT", lacking, whole[lacking])
     frail.await_status("^healthy")

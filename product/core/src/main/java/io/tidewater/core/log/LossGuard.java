@@ -29,6 +29,9 @@ public interface LossGuard {
     /** Fails unless the snapshot at this position is still in its folder. Other folders may be trimmed only if it is. */
     CompletableFuture<?> beforeTrimmingElsewhere(LogFolder folder, long position);
 
+    /** Whether what was written at this time may have come into the store by a copy, for all that this node has seen. */
+    boolean mayBeCopied(long writtenAtMillis);
+
     /** What a check tells a takeover to do next. */
     sealed interface Finding<S> {
         /** Go on from this replay. It differs from the one that was checked if a loss has made that one obsolete. */

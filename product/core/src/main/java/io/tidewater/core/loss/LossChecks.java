@@ -1,5 +1,6 @@
 package io.tidewater.core.loss;
 
+import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -18,10 +19,12 @@ import java.util.concurrent.CompletableFuture;
 public final class LossChecks implements LossGuard {
     private final Environment env;
     private final HighWaterMarks highWater;
+    private final long startedAtMillis;
 
     public LossChecks(Environment env, HighWaterMarks highWater) {
         this.env = env;
         this.highWater = highWater;
+        this.startedAtMillis = env.loop().wallMillis();
     }
 
     /** For a process that hears from no peers, and so knows only the marks in the store. */
@@ -71,5 +74,12 @@ public final class LossChecks implements LossGuard {
                                 ErrorCode.CORRUPT, "the store has lost " + folder.snapshot(position));
                     }
                 });
+    }
+
+    /** A node whose disk remembers this store has a {@link StartupLogCheck} to tell it from a copy. */
+    @Override
+    public boolean mayBeCopied(long writtenAtMillis) {
+        return writtenAtMillis < startedAtMillis
+                && env.writtenPositions().recalled().stream().allMatch(WrittenPositions.Recalled::elsewhere);
     }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.core.shard.maintenance;
 
+import java.util.Objects;
+import java.util.List;
+import java.util.Comparator;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.TableFolders;
@@ -20,19 +23,29 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks once for each upload that a shard names when it is taken, and then for its base tables' files. A copy that was
- * made while nodes ran replays like a sound one, and would seem healthy until somebody read it. Runs on the loop.
+ * Looks in the background for the objects that a shard's state names, so that the status shows a missing one before a reader meets it.
+ * The usual cause is a copy of the bucket that was made while nodes ran. It replays like a sound one, and lacks the newest files.
+ *
+ * <p>A new owner looks for the packs at once, since tables share them and they are few. A table takes about a dozen requests, and a
+ * shard may have thousands, so tables are read on a slow schedule, the last written first. Once anything is found missing, the rest are
+ * read without delay. Runs on the loop.
  */
 public final class Scrubber {
     /** On S3 that is about 200 reads a second, which nothing else notices. */
     private static final int AT_ONCE = 4;
 
-    /** Base tables take some work to read, so they wait an interval for the takeover to pass, and then go slowly. */
+    /** One table an hour by default, so that the cost grows neither with the tables nor with the changes of owner. */
+    private static final int SWEEP_INTERVALS_PER_TABLE = 180;
+
+    /** So many tables are read after the first interval, if the store may be a copy. A torn copy damages those that were written last. */
+    private static final int SAMPLE_OF_A_COPY = 10;
+
+    /** The pace within a round. Base tables take some work to read. */
     private static final int TABLES_PER_SWEEP_INTERVAL = 200;
 
     private record Need(Tablet tablet, String key) {
         boolean stands() {
-            return ReferencedObjects.of(tablet).anyMatch(key::equals);
+            return ReferencedObjects.packsOf(tablet).anyMatch(key::equals);
         }
     }
 
@@ -45,6 +58,7 @@ public final class Scrubber {
     private final Queue<Tablet> unread = new ArrayDeque<>();
     private final Map<Tablet, String> missingInBase = new LinkedHashMap<>();
     private int looking;
+    private long rounds;
 
     public Scrubber(ShardContext context) {
         this.context = context;
@@ -52,14 +66,17 @@ public final class Scrubber {
     }
 
     public void start() {
-        for (Tablet tablet : context.state().tablets()) {
-            unvisited.add(tablet);
-            if (tablet.isHome() && tablet.home().base().manifestListKey() != null) {
-                unread.add(tablet);
-            }
-        }
+        unvisited.addAll(context.state().tablets());
+        unvisited.stream()
+                .filter(Tablet::isHome)
+                .sorted(Comparator.comparingLong(Scrubber::lastWriteMillisOf).reversed())
+                .forEach(unread::add);
         lookOn();
         readSoon();
+    }
+
+    private static long lastWriteMillisOf(Tablet home) {
+        return Objects.requireNonNullElse(home.lastWriteMillis(), 0L);
     }
 
     public Optional<String> problem() {
@@ -89,11 +106,21 @@ public final class Scrubber {
         return home.equals(context.state().find(home.ref()));
     }
 
-    /** Starts a round of the base tables that are still to be read, which ends with those that must be read again. */
+    /** Starts the next round after an interval. A table that must be read again goes to the end of the queue. */
     private void readSoon() {
         if (!unread.isEmpty()) {
-            context.chores().after(context.settings().sweepInterval(), () -> readNext(unread.size()));
+            context.chores().after(context.settings().sweepInterval(), () -> readNext(tablesInRound(++rounds)));
         }
+    }
+
+    private int tablesInRound(long round) {
+        if (problem().isPresent()) {
+            return unread.size();
+        }
+        if (round == 1 && context.lossGuard().mayBeCopied(lastWriteMillisOf(unread.element()))) {
+            return Math.min(SAMPLE_OF_A_COPY, unread.size());
+        }
+        return round % SWEEP_INTERVALS_PER_TABLE == 0 ? 1 : 0;
     }
 
     private void readNext(int left) {
@@ -112,7 +139,7 @@ public final class Scrubber {
             return Futures.done();
         }
         BaseTable base = home.home().base();
-        return context.resume(baseFiles.lackOf(base)).handle((gone, failure) -> {
+        return context.resume(lackOf(home)).handle((gone, failure) -> {
             if (failure == null && gone.isEmpty()) {
                 missingInBase.remove(home);
                 return null;
@@ -123,6 +150,15 @@ public final class Scrubber {
             unread.add(home);
             return null;
         });
+    }
+
+    /** One of the table's files that is gone, if any is. */
+    private CompletableFuture<Optional<String>> lackOf(Tablet home) {
+        List<String> named = ReferencedObjects.filesOf(home).toList();
+        BaseTable base = home.home().base();
+        return baseFiles
+                .lackAmong(named)
+                .thenCompose(gone -> gone.isPresent() ? Futures.completed(gone) : baseFiles.lackOf(base));
     }
 
     private void lookOn() {
@@ -136,9 +172,8 @@ public final class Scrubber {
     private boolean findUnseen() {
         while (unseen.isEmpty() && !unvisited.isEmpty()) {
             Tablet tablet = unvisited.remove();
-            ReferencedObjects.of(tablet)
-                    .filter(key -> key.startsWith(TableFolders.ALL)
-                            || (packs.add(key) && !context.env().cache().holds(key)))
+            ReferencedObjects.packsOf(tablet)
+                    .filter(key -> packs.add(key) && !context.env().cache().holds(key))
                     .forEach(key -> unseen.add(new Need(tablet, key)));
         }
         return !unseen.isEmpty();

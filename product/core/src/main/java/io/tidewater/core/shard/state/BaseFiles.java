@@ -34,8 +34,8 @@ public record BaseFiles(ObjectStore store, Function<BaseTable, CompletableFuture
         });
     }
 
-    /** A table's folders are listed. Format 1 mixed all tables' files, so those are looked for one by one. */
-    private CompletableFuture<Optional<String>> lackAmong(List<String> keys) {
+    /** The same among these keys. A table's folders are listed. Format 1 mixed all tables' files, so those are looked for one by one. */
+    public CompletableFuture<Optional<String>> lackAmong(List<String> keys) {
         return Futures.all(keys.stream()
                         .filter(key -> key.startsWith(TableFolders.ALL)
                                 && store.buckets().numberOf(key).isPresent())

@@ -16,22 +16,28 @@ import java.util.stream.Stream;
 public final class ReferencedObjects {
     private ReferencedObjects() {}
 
-    /** Away from the home a merge may be published already, and its files replaced. */
     public static Stream<String> of(Tablet tablet) {
-        if (tablet.isDropped()) {
+        return Stream.concat(filesOf(tablet), packsOf(tablet));
+    }
+
+    public static Stream<String> packsOf(Tablet tablet) {
+        return tablet.isDropped()
+                ? Stream.empty()
+                : tablet.generations().unmerged().stream()
+                        .flatMap(generation -> generation.packed().stream())
+                        .map(Generation.PackRange::key);
+    }
+
+    /** Only a home names any. Elsewhere a merge may be published already, and its files replaced. */
+    public static Stream<String> filesOf(Tablet tablet) {
+        if (tablet.isDropped() || !tablet.isHome()) {
             return Stream.empty();
-        }
-        Stream<String> packs = tablet.generations().unmerged().stream()
-                .flatMap(generation -> generation.packed().stream())
-                .map(Generation.PackRange::key);
-        if (!tablet.isHome()) {
-            return packs;
         }
         BaseTable base = tablet.home().base();
         Stream<String> merged = tablet.generations().merges().stream()
                 .flatMap(merge -> merge.files().stream())
                 .map(DataFile::key);
-        return Stream.of(Stream.of(base.metadataKey()), Stream.ofNullable(base.manifestListKey()), merged, packs)
+        return Stream.of(Stream.of(base.metadataKey()), Stream.ofNullable(base.manifestListKey()), merged)
                 .flatMap(keys -> keys);
     }
 
