@@ -24,4 +24,4 @@ Packs are still looked for at once, since tables share them.
 It used to be found at the next change of owner, and never without one. An owner that lasts less than an hour reads no table.
 
 **Tests.** `ScrubberTest` has the former expected failure, the slow schedule and a torn copy. The two torn-copy tests of `test_restore.py` now open their copy with empty disks, as a copy is opened.
-With the old disks they pass too, but only after 36 s.
+With the old disks they would wait 36 s for the slow schedule.

@@ -1,6 +1,5 @@
 package io.tidewater.core.loss;
 
-import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -12,6 +11,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.LogState;
 import io.tidewater.core.log.LossGuard;
 import io.tidewater.core.log.Replay;
+import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.core.runtime.Environment;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,12 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.simulator.cluster.Stall;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Ending;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.cluster.Stall;
 import io.tidewater.simulator.world.Coverage;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.World;
@@ -89,20 +89,20 @@ public final class RandomRun {
 
         var ending = new Ending(cluster);
         try {
-        ending.awaitNone(Promise.EverythingFinishes, Ending.PATIENCE, "unfinished", workload::unfinished);
-        new LastingDamage(cluster, workload).inflictByChance();
-        workload.killClients();
-        backups.ifPresent(operator -> operator.end(ending));
-        if (cluster.auditors().ledger().losses().anySince(0)) {
-            world.coverage().count("a backup followed a loss");
-            Backups.calm(cluster).end(ending);
-        }
-        ending.awaitUnattendedWork();
-        ending.useEveryTable();
-        ending.awaitCleanBucket();
-        if (Expiry.runIn(seed)) {
-            Expiry.play(cluster, ending);
-        }
+            ending.awaitNone(Promise.EverythingFinishes, Ending.PATIENCE, "unfinished", workload::unfinished);
+            new LastingDamage(cluster, workload).inflictByChance();
+            workload.killClients();
+            backups.ifPresent(operator -> operator.end(ending));
+            if (cluster.auditors().ledger().losses().anySince(0)) {
+                world.coverage().count("a backup followed a loss");
+                Backups.calm(cluster).end(ending);
+            }
+            ending.awaitUnattendedWork();
+            ending.useEveryTable();
+            ending.awaitCleanBucket();
+            if (Expiry.runIn(seed)) {
+                Expiry.play(cluster, ending);
+            }
         } catch (Stall stall) {
             workload.killClients();
             throw ending.auditAfter(stall);

@@ -3,9 +3,9 @@ package io.tidewater.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.cluster.Ending;
 import io.tidewater.simulator.cluster.Stall;
+import io.tidewater.simulator.world.Fate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,20 +1,19 @@
 package io.tidewater.core.shard.maintenance;
 
-import java.util.Objects;
-import java.util.List;
-import java.util.Comparator;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.BaseFiles;
 import io.tidewater.core.shard.state.ReferencedObjects;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
