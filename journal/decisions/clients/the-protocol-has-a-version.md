@@ -33,3 +33,8 @@ an owner of 0.4 would not find the stamped id. A part that a client of 0.4 stage
 
 A handle without a schema, which only 0.3 made, was read by the first schema's names over HTTP, and put values in a renamed column. Guessing is safe only while no name has
 been reused, and that check was code for 0.3 alone. Every handle must now name its schema.
+
+## When a staged part expires
+
+Parts expired by the store's clock alone, so one wrong `Date`, at staging or later, deleted them early. A part is now dated by the later of the two clocks, and expires by the earlier. It also expires once
+one owner has watched it for the whole period, so that a node whose clock is years out cannot keep it for ever.

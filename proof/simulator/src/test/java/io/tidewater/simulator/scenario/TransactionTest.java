@@ -117,6 +117,21 @@ class TransactionTest {
         story.until(() -> story.tablet(0).staged().isEmpty());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWrongDateFromTheStoreExpiresNoPartEarly(boolean whileStaging) {
+        story.cluster.store().setDateError(Duration.ofHours(whileStaging ? -2 : 0));
+        story.pass(15);
+        Holder holder = open();
+        story.await(holder.stage(story.newClient(), holder.prepare(SMALL), 0, SMALL));
+
+        story.cluster.store().setDateError(Duration.ofHours(whileStaging ? 0 : 2));
+        story.pass(PART_SECONDS - 10);
+        story.cluster.store().setDateError(Duration.ZERO);
+
+        assertThat(story.tablet(0).staged().isEmpty()).isFalse();
+    }
+
     @Test
     void aStagedCommitPublishesEarlierSmallOnesFirst() {
         Holder holder = open();

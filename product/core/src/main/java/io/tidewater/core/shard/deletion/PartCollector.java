@@ -67,19 +67,22 @@ public final class PartCollector {
         return all;
     }
 
+    /** Either clock may be wrong, so a batch has expired only if both say so, or if this owner has itself seen it wait that long. */
     private Predicate<StagedBatch> expiry() {
         Duration kept = context.settings().partRetention();
-        if (context.env().store().storeTime(context.state().folder().log()).isPresent()) {
-            long oldest = context.commitTimeMillis() - kept.toMillis();
-            return batch -> batch.stagedAtMillis() < oldest;
-        }
-        Set<String> old = Set.copyOf(ages.olderThan(
+        long own = context.env().loop().wallMillis();
+        long oldest = context.env()
+                .store()
+                .storeTime(context.state().folder().log())
+                .map(time -> Math.min(own, time.earliestMillis()) - kept.toMillis())
+                .orElse(Long.MIN_VALUE);
+        Set<String> watched = Set.copyOf(ages.olderThan(
                 kept,
                 homes.stream()
                         .flatMap(home -> home.staged().batches().stream())
                         .map(StagedBatch::listKey)
                         .toList()));
-        return batch -> old.contains(batch.listKey());
+        return batch -> batch.stagedAtMillis() < oldest || watched.contains(batch.listKey());
     }
 
     private CompletableFuture<Void> collect(Tablet home, Predicate<StagedBatch> expired, Runnable stepped) {

@@ -145,7 +145,12 @@ public final class Stager {
                                                         batch.token(),
                                                         listKey,
                                                         batch.rows(),
-                                                        context.commitTimeMillis(),
+                                                        // Too early a date would let the batch expire early.
+                                                        Math.max(
+                                                                context.commitTimeMillis(),
+                                                                context.env()
+                                                                        .loop()
+                                                                        .wallMillis()),
                                                         StagedBatch.StagedDigest.of(batch));
                                                 return context.log()
                                                         .submit(
