@@ -25,7 +25,6 @@ class RepeatedRulesTest {
         tableId = create(table);
     }
 
-    /** Clients of 0.3.0 answer {@code schema_conflict} by making the change again. */
     @Test
     void aLateCopyOfARetentionIsToldThatItsOutcomeIsUnknown() {
         String set = change(0, "'set_retention', 'retention': " + ONE_DAY);
@@ -46,6 +45,39 @@ class RepeatedRulesTest {
                 .isEqualTo("table");
 
         assertThat(rules().path("revision").asInt()).isEqualTo(4);
+    }
+
+    @Test
+    void settingTheValueThatARuleHasStopsEarlierChangesOfThatRuleAlone() {
+        String keep = change(0, "'set_retention'");
+        assertThat(outcomeOf(keep)).isEqualTo("table");
+        assertThat(outcomeOf(keep)).isEqualTo("table");
+        assertThat(rules().path("revision").asInt()).isOne();
+
+        assertThat(outcomeOf(change(0, "'set_retention', 'retention': " + ONE_DAY))).isEqualTo("commit_forgotten");
+        assertThat(outcomeOf(change(0, "'allow_replace', 'allowed': true"))).isEqualTo("table");
+    }
+
+    @Test
+    void soItDoesForANamespace() {
+        assertThat(outcomeOf(toNamespace("set_default_retention", 0, "'retention': null"))).isEqualTo("namespace");
+
+        assertThat(outcomeOf(toNamespace("set_default_retention", 0, "'retention': " + ONE_DAY))).isEqualTo("commit_forgotten");
+        assertThat(outcomeOf(toNamespace("limit_namespace", 0, "'limit': {'rows_per_second': 1000}"))).isEqualTo("namespace");
+    }
+
+    @Test
+    void aPlainRequestThatNamesItsRevisionCannotFollowItsCorrection() {
+        String path = "/v1/tables/" + table;
+        String usual = "/v1/namespaces/" + namespace + "/retention";
+        http.send("PATCH", path, Http.quoted("{'clear_retention': true}")).ok();
+        http.send("DELETE", usual, "").ok();
+
+        String mistake = Http.quoted("{'set_retention': " + ONE_DAY + "}");
+        assertThat(http.send("PATCH", path + "?revision=0", mistake).code()).isEqualTo("commit_forgotten");
+        assertThat(http.send("PUT", usual + "?revision=0", Http.quoted(ONE_DAY)).code()).isEqualTo("commit_forgotten");
+        http.send("PATCH", path + "?revision=1", mistake).ok();
+        http.send("PUT", usual + "?revision=1", Http.quoted(ONE_DAY)).ok();
     }
 
     @Test

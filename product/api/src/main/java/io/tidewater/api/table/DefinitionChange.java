@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What an admin asks of a table's definition. On the wire it is an object whose {@code kind} field names it. */
@@ -16,6 +17,11 @@ public sealed interface DefinitionChange {
      * @param readSchemaId the schema in which the change names its columns
      */
     TableDefinition applyTo(TableDefinition table, int readSchemaId);
+
+    /** The rule that it sets, if it sets one. */
+    default Optional<TableRules.Rule> rule() {
+        return Optional.empty();
+    }
 
     /** The field stays where it is, so {@code to} is a name and not a path. */
     @JsonTypeName("rename_column")
@@ -32,6 +38,11 @@ public sealed interface DefinitionChange {
     /** Without a retention, the table keeps its rows for ever. */
     @JsonTypeName("set_retention")
     record SetRetention(Retention.@Nullable ByName retention) implements DefinitionChange {
+        @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.RETENTION);
+        }
+
         @Override
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
             Retention bound =
@@ -59,6 +70,11 @@ public sealed interface DefinitionChange {
     @JsonTypeName("allow_replace")
     record AllowReplace(Boolean allowed) implements DefinitionChange {
         @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.ALLOW_REPLACE);
+        }
+
+        @Override
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
             return table.revised(table.rules().withWritersMayReplace(allowed));
         }
@@ -66,6 +82,11 @@ public sealed interface DefinitionChange {
     /** Lets writers add the columns that they bring, or stops that. */
     @JsonTypeName("gain_columns")
     record GainColumns(Boolean on) implements DefinitionChange {
+        @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.GAIN_COLUMNS);
+        }
+
         @Override
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
             return table.revised(table.rules().withGainsColumns(on));
@@ -89,6 +110,11 @@ public sealed interface DefinitionChange {
     @JsonTypeName("partition_by")
     record PartitionBy(List<String> terms) implements DefinitionChange {
         @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.PARTITIONING);
+        }
+
+        @Override
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
             List<PartitionTerm> parsed = Partitioning.parse(
                             terms, readSchemaId, table.schemas().get(readSchemaId))
@@ -101,6 +127,11 @@ public sealed interface DefinitionChange {
     /** Maintenance sorts every file by these columns, each of which may be followed by {@code desc}. */
     @JsonTypeName("sort_by")
     record SortBy(List<String> terms) implements DefinitionChange {
+        @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.SORTING);
+        }
+
         @Override
         public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
             List<Sorting.Key> keys = Sorting.parse(terms, table.schemas().get(readSchemaId));

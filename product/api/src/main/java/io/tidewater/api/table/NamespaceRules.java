@@ -17,6 +17,12 @@ public record NamespaceRules(
         @Nullable RateLimit limit,
         @Nullable ByName retention) implements Rules {
 
+    /** In the order of {@link #each}. */
+    public enum Rule {
+        LIMIT,
+        RETENTION
+    }
+
     public NamespaceRules {
         TableName.requireNamespace(namespace);
     }
@@ -30,6 +36,7 @@ public record NamespaceRules(
         return Arrays.asList(limit, retention);
     }
 
+    @Override
     public NamespaceRules withRevision(int other) {
         return new NamespaceRules(namespace, other, limit, retention);
     }

@@ -9,4 +9,6 @@ public sealed interface Rules permits TableRules, NamespaceRules {
 
     /** In a fixed order, one value for each rule that can be set by itself. It differs whenever that rule does, and may be null. */
     List<?> each();
+
+    Rules withRevision(int other);
 }

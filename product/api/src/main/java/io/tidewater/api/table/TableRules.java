@@ -27,6 +27,15 @@ public record TableRules(
         implements Rules {
     public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE, null);
 
+    /** The rules that an admin sets one at a time, in the order of {@link #each}. */
+    public enum Rule {
+        PARTITIONING,
+        ALLOW_REPLACE,
+        GAIN_COLUMNS,
+        RETENTION,
+        SORTING
+    }
+
     public TableRules {
         partitionings = List.copyOf(partitionings);
     }
@@ -68,7 +77,8 @@ public record TableRules(
         return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, sorting, source);
     }
 
-    TableRules withRevision(int other) {
+    @Override
+    public TableRules withRevision(int other) {
         return new TableRules(other, partitionings, writersMayReplace, gainsColumns, retention, sorting, restoring);
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.core.shard;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -293,9 +294,16 @@ public final class Shard {
             case Call.DescribeNamespace call -> namespaces.describe(call);
             case Call.SetDefaultRetention call ->
                 namespaces.change(
-                        call.namespace(), call.fromRevision(), rules -> rules.withRetention(call.retention()));
+                        call.namespace(),
+                        NamespaceRules.Rule.RETENTION,
+                        call.fromRevision(),
+                        rules -> rules.withRetention(call.retention()));
             case Call.LimitNamespace call ->
-                namespaces.change(call.namespace(), call.fromRevision(), rules -> rules.withLimit(call.limit()));
+                namespaces.change(
+                        call.namespace(),
+                        NamespaceRules.Rule.LIMIT,
+                        call.fromRevision(),
+                        rules -> rules.withLimit(call.limit()));
             case Call.InstallNamespace call -> namespaces.install(call);
             case Call.Spend call -> Futures.completed(throttles.spend(call));
             case Call.CreateTable call -> tables.create(call);

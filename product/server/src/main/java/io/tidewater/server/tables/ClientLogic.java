@@ -1,5 +1,7 @@
 package io.tidewater.server.tables;
 
+import io.tidewater.server.http.Parameters;
+import java.util.Optional;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -102,5 +104,10 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
 
     static RowFormat formatOf(Exchange exchange) {
         return exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL;
+    }
+
+    /** The revision of the rules that the sender saw, if it says so. A change is refused if its rule has been set since. */
+    static Optional<Integer> revisionIn(Parameters given) {
+        return given.number("revision", 0, Integer.MAX_VALUE).map(Math::toIntExact);
     }
 }

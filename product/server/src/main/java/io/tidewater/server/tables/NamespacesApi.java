@@ -1,5 +1,9 @@
 package io.tidewater.server.tables;
 
+import io.tidewater.server.http.Parameters;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.Call;
+import java.util.function.BiFunction;
 import static io.tidewater.server.http.Handler.waiting;
 
 import io.tidewater.api.table.RateLimit;
@@ -51,13 +55,18 @@ public final class NamespacesApi {
     }
 
     private Answer limit(Exchange exchange, @Nullable RateLimit limit) {
-        return Answer.json(exchange.await(
-                namespaces(exchange).limit(exchange.parameters().only().path("namespace"), limit)));
+        return change(exchange, (namespace, revision) -> new Call.LimitNamespace(namespace, revision, limit));
     }
 
     private Answer retain(Exchange exchange, Retention.@Nullable ByName retention) {
-        String namespace = exchange.parameters().only().path("namespace");
-        return Answer.json(exchange.await(namespaces(exchange).setDefaultRetention(namespace, retention)));
+        return change(exchange, (namespace, revision) -> new Call.SetDefaultRetention(namespace, revision, retention));
+    }
+
+    private Answer change(Exchange exchange, BiFunction<String, Integer, Call.Routed<Reply.Namespace>> change) {
+        Parameters given = exchange.parameters().only("revision");
+        String namespace = given.path("namespace");
+        int revision = ClientLogic.revisionIn(given).orElseGet(() -> exchange.await(namespaces(exchange).describe(namespace)).revision());
+        return Answer.json(exchange.await(client.caller(exchange).call(change.apply(namespace, revision))).rules());
     }
 
     private Answer applyRetention(Exchange exchange) {

@@ -1,5 +1,6 @@
 package io.tidewater.server.tables;
 
+import java.util.Optional;
 import static io.tidewater.server.http.Handler.waiting;
 import static java.util.Objects.requireNonNullElse;
 
@@ -176,7 +177,9 @@ public final class TablesApi {
     }
 
     private Answer alter(Exchange exchange) {
-        TableName table = exchange.parameters().only().table();
+        Parameters given = exchange.parameters().only("revision");
+        TableName table = given.table();
+        Optional<Integer> revision = ClientLogic.revisionIn(given);
         Change change = StrictReader.JSON.read(exchange.takeBody(), Change.class);
         List<DefinitionChange> others = change.ofDefinition();
         String typed = change.addColumn() != null ? change.addColumn() : change.widenColumn();
@@ -191,6 +194,9 @@ public final class TablesApi {
                     ErrorCode.BAD_REQUEST,
                     "\"type\" goes with adding or widening, \"to\" with renaming, and \"dry_run\" with any change that has no type");
         }
+        if (revision.isPresent() && others.stream().allMatch(other -> other.rule().isEmpty())) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "revision goes with a change of a rule, and not of a column");
+        }
         Tables tables = client.tables(exchange);
         if (typed != null) {
             Type type = Type.parse(needed("type", change.type()));
@@ -199,10 +205,9 @@ public final class TablesApi {
                             ? tables.addColumn(table, typed, type)
                             : tables.widenColumn(table, typed, type)));
         }
-        return Answer.json(exchange.await(
-                change.dryRun()
-                        ? tables.tryOut(client.describe(exchange), others.getFirst())
-                        : tables.change(table, others.getFirst())));
+        TableDefinition now = client.describe(exchange);
+        TableDefinition read = revision.map(seen -> now.withRules(now.rules().withRevision(seen))).orElse(now);
+        return Answer.json(exchange.await(change.dryRun() ? tables.tryOut(read, others.getFirst()) : tables.change(read, others.getFirst())));
     }
 
     private static String needed(String field, @Nullable String value) {

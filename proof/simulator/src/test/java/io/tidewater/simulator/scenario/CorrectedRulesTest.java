@@ -2,7 +2,6 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.DefinitionChange;
@@ -20,8 +19,8 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An admin gives up on a change of a rule, and sets the value that the rule still has. */
 class CorrectedRulesTest {
@@ -45,17 +44,18 @@ class CorrectedRulesTest {
         assertThat(isAllowed()).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A change that changes nothing raises no revision",
-            withExceptions = MultipleFailuresError.class)
-    void aMistakeThatArrivesAfterItsCorrectionChangesNothing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMistakeThatArrivesAfterItsCorrectionChangesNothing(boolean ownerChanges) {
         Call<?> mistake = allowing(true);
         assertThat(story.await(story.ask(story.owner(), allowing(false)))).isInstanceOf(Reply.Table.class);
+        if (ownerChanges) {
+            story.restartOwner();
+        }
 
         story.await(story.ask(story.owner(), mistake));
 
-        assertSoftly(fault -> fault.assertThat(isAllowed()).isFalse());
+        assertThat(isAllowed()).isFalse();
     }
 
     @Test

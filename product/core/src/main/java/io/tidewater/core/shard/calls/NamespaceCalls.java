@@ -44,8 +44,9 @@ public final class NamespaceCalls {
         return context.log().confirm().thenApply(_ -> new Reply.Namespace(state.rulesOf(call.namespace())));
     }
 
-    public CompletableFuture<Reply> change(String namespace, int fromRevision, UnaryOperator<NamespaceRules> change) {
-        return context.log().confirm().thenCompose(_ -> logUntilInForce(namespace, fromRevision, change));
+    public CompletableFuture<Reply> change(
+            String namespace, NamespaceRules.Rule rule, int fromRevision, UnaryOperator<NamespaceRules> change) {
+        return context.log().confirm().thenCompose(_ -> logUntilInForce(namespace, rule, fromRevision, change));
     }
 
     public CompletableFuture<Reply> install(Call.InstallNamespace call) {
@@ -55,20 +56,21 @@ public final class NamespaceCalls {
 
     /** A record counts for nothing if another has taken its revision, so the change is then worked out again. */
     private CompletableFuture<Reply> logUntilInForce(
-            String namespace, int fromRevision, UnaryOperator<NamespaceRules> change) {
+            String namespace, NamespaceRules.Rule rule, int fromRevision, UnaryOperator<NamespaceRules> change) {
         NamespaceRules now = state.rulesOf(namespace);
         NamespaceRules wanted = change.apply(now);
-        if (now.equals(wanted)) {
+        boolean full = now.revision() == 0 && state.namespaces().size() >= Limits.MAX_NAMESPACES_WITH_RULES;
+        if (now.equals(wanted) && (full || !state.ruleChangesOf(namespace).beginConfirming(rule, fromRevision))) {
             return keepSpreading(namespace, 0).thenApply(_ -> new Reply.Namespace(now));
         }
-        state.ruleChangesOf(namespace).requireUnchangedSince(fromRevision, wanted, "namespace " + namespace);
-        if (now.revision() == 0 && state.namespaces().size() >= Limits.MAX_NAMESPACES_WITH_RULES) {
+        if (full) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
                     Limits.MAX_NAMESPACES_WITH_RULES + " namespaces have been given rules, which is the limit");
         }
+        state.ruleChangesOf(namespace).requireUnchangedSince(fromRevision, wanted, "namespace " + namespace);
         return log(wanted.withRevision(now.revision() + 1), true)
-                .thenCompose(_ -> logUntilInForce(namespace, fromRevision, change));
+                .thenCompose(_ -> logUntilInForce(namespace, rule, fromRevision, change));
     }
 
     /** Gives the outcome of one attempt. Others follow if that fails. */

@@ -30,13 +30,10 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Creating, describing, altering, dropping and listing tables. */
 public final class TableCalls {
@@ -49,9 +46,6 @@ public final class TableCalls {
     private final Publisher publisher;
     private final PublishWaiters waiters;
     private final Reinstaller reinstaller;
-
-    /** By the id of each table that is being changed: completes once all its changes so far have been tried. */
-    private final Map<String, CompletableFuture<Void>> changesUnderWay = new HashMap<>();
 
     public TableCalls(
             ShardContext context,
@@ -193,32 +187,21 @@ public final class TableCalls {
             home.ruleChanges()
                     .requireUnchangedSince(
                             call.fromRevision(), next.rules(), table.name().toString());
-            return next;
+            boolean confirms = !call.dryRun()
+                    && next.equals(table)
+                    && call.change()
+                            .rule()
+                            .filter(rule -> home.ruleChanges().beginConfirming(rule, call.fromRevision()))
+                            .isPresent();
+            return confirms
+                    ? table.withRules(table.rules().withRevision(table.rules().revision() + 1))
+                    : next;
         };
         return call.dryRun()
                 ? lookup.confirmed(ref)
                         .thenApply(home ->
                                 new Reply.Table(change.apply(home), home.home().base(), views.receipt(home)))
-                : afterEarlierChanges(call.tableId(), () -> redefine(ref, change));
-    }
-
-    /**
-     * A change goes on when its caller has gone. One that sets the old value again would find nothing to do meanwhile, and succeed,
-     * and the first would then take effect after all. So a change that overlaps earlier ones is worked out again once they have ended.
-     * None waits before its first try, since those that run together share their writes to the log.
-     */
-    private CompletableFuture<Reply> afterEarlierChanges(String tableId, Supplier<CompletableFuture<Reply>> change) {
-        var loop = context.env().loop();
-        CompletableFuture<Void> earlier = changesUnderWay.get(tableId);
-        CompletableFuture<Reply> first = Futures.done().thenCompose(_ -> change.get());
-        CompletableFuture<Void> tried = first.handle((_, _) -> null);
-        CompletableFuture<Void> all = earlier == null ? tried : tried.thenComposeAsync(_ -> earlier, loop);
-        changesUnderWay.put(tableId, all);
-        all.thenRun(() -> changesUnderWay.remove(tableId, all));
-        // A copy, because a caller that goes away cancels its future.
-        return earlier == null
-                ? first.copy()
-                : first.thenCompose(_ -> earlier).thenComposeAsync(_ -> change.get(), loop);
+                : redefine(ref, change).copy(); // A caller that goes away cancels its future.
     }
 
     /**

@@ -561,11 +561,10 @@ public final class ShardState implements LogState {
     }
 
     private void rule(SavedNamespace next) {
-        RuleChanges changes = ruleChangesOf(next.name());
-        changes.follow(namespaces
-                .merge(next.name(), next, (old, _) -> next.replaces(old) ? next : old)
-                .restore());
-        ruleChanges.put(next.name(), changes);
+        ruleChangesOf(next.name())
+                .follow(namespaces
+                        .merge(next.name(), next, (old, _) -> next.replaces(old) ? next : old)
+                        .restore());
         namespaceChanges++;
     }
 
@@ -638,7 +637,7 @@ public final class ShardState implements LogState {
     }
 
     public RuleChanges ruleChangesOf(String namespace) {
-        return ruleChanges.getOrDefault(namespace, new RuleChanges(NamespaceRules.none(namespace)));
+        return ruleChanges.computeIfAbsent(namespace, _ -> new RuleChanges(NamespaceRules.none(namespace)));
     }
 
     /** It rises whenever {@link #namespaces} may have changed. */
