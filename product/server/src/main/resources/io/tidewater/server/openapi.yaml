@@ -78,6 +78,7 @@ paths:
     patch:
       operationId: alterTable
       summary: Adds a column or widens its type.
+      parameters: [{$ref: '#/components/parameters/revision'}]
       requestBody:
         required: true
         content:
@@ -425,6 +426,7 @@ paths:
     put:
       operationId: limitNamespace
       summary: Limits the rate of all its writers together.
+      parameters: [{$ref: '#/components/parameters/revision'}]
       requestBody:
         required: true
         content:
@@ -438,6 +440,7 @@ paths:
     delete:
       operationId: liftLimit
       summary: Lifts the limit.
+      parameters: [{$ref: '#/components/parameters/revision'}]
       responses:
         '200':
           description: Success
@@ -460,6 +463,7 @@ paths:
     put:
       operationId: setDefaultRetention
       summary: Sets the retention that its new tables are given.
+      parameters: [{$ref: '#/components/parameters/revision'}]
       requestBody:
         required: true
         content:
@@ -473,6 +477,7 @@ paths:
     delete:
       operationId: clearDefaultRetention
       summary: Removes that default.
+      parameters: [{$ref: '#/components/parameters/revision'}]
       responses:
         '200':
           description: Success
@@ -562,6 +567,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     table: {name: table, in: path, required: true, schema: {$ref: '#/components/schemas/TableName'}}
+    revision: {name: revision, in: query, description: The revision of the rules that the sender read. The change is refused if its rule has been set since., schema: {type: integer, format: int32}}
     stream: {name: stream, in: path, required: true, schema: {type: string}}
     namespace: {name: namespace, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
@@ -1116,6 +1122,13 @@ components:
         result: {const: key}
         schema_id: {type: integer, format: int32, description: The one in which the key's rows were stored.}
         refusal: {$ref: '#/components/schemas/ErrorReply', description: What a post of any other rows would get.}
+        clock:
+          type: object
+          description: The clock by which the owner expires keys. A post that is dated by it has its id as the token.
+          required: [id, millis]
+          properties:
+            id: {type: integer, format: int64}
+            millis: {type: integer, format: int64}
     StreamsReply:
       type: object
       required: [result, streams]

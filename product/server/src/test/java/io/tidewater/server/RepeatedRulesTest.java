@@ -54,16 +54,20 @@ class RepeatedRulesTest {
         assertThat(outcomeOf(keep)).isEqualTo("table");
         assertThat(rules().path("revision").asInt()).isOne();
 
-        assertThat(outcomeOf(change(0, "'set_retention', 'retention': " + ONE_DAY))).isEqualTo("commit_forgotten");
+        assertThat(outcomeOf(change(0, "'set_retention', 'retention': " + ONE_DAY)))
+                .isEqualTo("commit_forgotten");
         assertThat(outcomeOf(change(0, "'allow_replace', 'allowed': true"))).isEqualTo("table");
     }
 
     @Test
     void soItDoesForANamespace() {
-        assertThat(outcomeOf(toNamespace("set_default_retention", 0, "'retention': null"))).isEqualTo("namespace");
+        assertThat(outcomeOf(toNamespace("set_default_retention", 0, "'retention': null")))
+                .isEqualTo("namespace");
 
-        assertThat(outcomeOf(toNamespace("set_default_retention", 0, "'retention': " + ONE_DAY))).isEqualTo("commit_forgotten");
-        assertThat(outcomeOf(toNamespace("limit_namespace", 0, "'limit': {'rows_per_second': 1000}"))).isEqualTo("namespace");
+        assertThat(outcomeOf(toNamespace("set_default_retention", 0, "'retention': " + ONE_DAY)))
+                .isEqualTo("commit_forgotten");
+        assertThat(outcomeOf(toNamespace("limit_namespace", 0, "'limit': {'rows_per_second': 1000}")))
+                .isEqualTo("namespace");
     }
 
     @Test
@@ -75,7 +79,8 @@ class RepeatedRulesTest {
 
         String mistake = Http.quoted("{'set_retention': " + ONE_DAY + "}");
         assertThat(http.send("PATCH", path + "?revision=0", mistake).code()).isEqualTo("commit_forgotten");
-        assertThat(http.send("PUT", usual + "?revision=0", Http.quoted(ONE_DAY)).code()).isEqualTo("commit_forgotten");
+        assertThat(http.send("PUT", usual + "?revision=0", Http.quoted(ONE_DAY)).code())
+                .isEqualTo("commit_forgotten");
         http.send("PATCH", path + "?revision=1", mistake).ok();
         http.send("PUT", usual + "?revision=1", Http.quoted(ONE_DAY)).ok();
     }

@@ -40,10 +40,12 @@ public sealed interface AppendKind {
      * sender and number, for a few minutes. Only a repeat may be in an earlier schema than the table's last.
      *
      * @param sentAtMillis when its first copy was sent, or 0 if that is not known
+     * @param clock the id of the owner's {@link Reply.Clock} by which that is told, or 0 for the store's
      */
     record Post(
             String sender,
             long number,
             long sentAtMillis,
+            long clock,
             @Nullable String key) implements AppendKind {}
 }

@@ -350,7 +350,7 @@ public sealed interface Call<R extends Reply> {
                         tableId,
                         tablet,
                         post.sender(),
-                        0,
+                        post.clock(),
                         post.sentAtMillis(),
                         post.number(),
                         schemaId,
@@ -382,7 +382,7 @@ public sealed interface Call<R extends Reply> {
             return switch (purpose) {
                 case COMMIT -> new AppendKind.Commit(stream, token, sequence, cursor);
                 case PART -> new AppendKind.PartBatch(stream, token, sequence);
-                case POST -> new AppendKind.Post(stream, sequence, offset, cursor);
+                case POST -> new AppendKind.Post(stream, sequence, offset, token, cursor);
             };
         }
 

@@ -126,9 +126,20 @@ public sealed interface Reply {
      *
      * @param schemaId the one in which the key's rows were stored, and in which a repeat has the same digest
      * @param refusal what a post of any other rows would get
+     * @param clock the owner's, from level 5
      */
     @JsonTypeName("key")
-    record Key(@Nullable Integer schemaId, @Nullable Failure refusal) implements Reply {}
+    record Key(
+            @Nullable Integer schemaId,
+            @Nullable Failure refusal,
+            @Nullable Clock clock) implements Reply {}
+
+    /**
+     * A reading of the clock by which a shard's owner expires keys.
+     *
+     * @param id is never 0, and differs from one owner to the next
+     */
+    record Clock(long id, long millis) {}
 
     @JsonTypeName("streams")
     record Streams(List<StreamState> streams) implements Reply {}

@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,33 +58,43 @@ public final class Poster {
     private record Post(
             Operation operation,
             long number,
-            long receivedMillis,
+            PostDates.Moment arrival,
             @Nullable String key,
             Body body) {}
 
     private final String id;
     private final Map<TableName, TableDefinition> recent;
-    private final LongSupplier latestMillis;
+    private final PostDates dates;
     private final AtomicLong posts = new AtomicLong();
 
     /**
      * @param id drawn at random. All its posts share it as their stream's name, so that a connection binds it once for a tablet
      * @param recent may forget any entry
-     * @param latestMillis a time that the store's clock has not passed, by which a tablet knows a copy that is too old
      */
-    public Poster(String id, Map<TableName, TableDefinition> recent, LongSupplier latestMillis) {
-        this.latestMillis = latestMillis;
+    public Poster(String id, Map<TableName, TableDefinition> recent, PostDates dates) {
+        this.dates = dates;
         this.id = id;
         this.recent = recent;
     }
 
+    /** Call it as soon as a post is read. Only this node can repeat one without a key, so its time in a socket does not count. */
+    public PostDates.Moment arrivalOf(@Nullable String key) {
+        return key == null ? dates.now() : dates.arrival();
+    }
+
     /** Gives the number of rows once they are durable, now or by an earlier post with this key. */
-    public CompletableFuture<Long> post(Caller caller, TableName table, @Nullable String key, Body body) {
+    public CompletableFuture<Long> post(
+            Caller caller, TableName table, @Nullable String key, PostDates.Moment arrival, Body body) {
         return Operation.run(caller, operation -> {
-            var post = new Post(operation, posts.incrementAndGet(), latestMillis.getAsLong(), key, body);
+            var post = new Post(operation, posts.incrementAndGet(), arrival, key, body);
             TableDefinition known = recent.get(table);
             return known != null ? send(post, known) : lookUp(post, table).thenCompose(found -> send(post, found));
         });
+    }
+
+    /** The same for a post that has just been read. */
+    public CompletableFuture<Long> post(Caller caller, TableName table, @Nullable String key, Body body) {
+        return post(caller, table, key, arrivalOf(key), body);
     }
 
     private CompletableFuture<Long> send(Post post, TableDefinition table) {
@@ -95,8 +104,30 @@ public final class Poster {
     }
 
     private CompletableFuture<Long> append(Post post, TableDefinition table, CompletableFuture<byte[]> encoded) {
-        return encoded.thenCompose(rows -> post.operation.call(callFor(post, table, rows)))
+        Long byStore = post.arrival.storeMillis();
+        return encoded.thenCompose(rows -> byStore != null
+                        ? post.operation.call(callFor(post, table, byStore, 0, rows))
+                        : findKey(post, table, null)
+                                .thenCompose(owner -> appendByOwnersClock(post, table, rows, owner)))
                 .thenApply(Reply.Appended::nextOffset);
+    }
+
+    /** For a store that tells no time. The next owner has another clock, and refuses the date, so the post is then dated again. */
+    private CompletableFuture<Reply.Appended> appendByOwnersClock(
+            Post post, TableDefinition table, byte[] rows, Reply.Key owner) {
+        Reply.Clock clock = owner.clock();
+        if (clock == null) {
+            return post.operation.call(callFor(post, table, dates.byWallClock(post.arrival), 0, rows));
+        }
+        return post.operation
+                .call(callFor(post, table, dates.byOtherClock(post.arrival, clock.millis()), clock.id(), rows))
+                .exceptionallyCompose(failure -> codeOf(failure) != ErrorCode.COMMIT_FORGOTTEN
+                        ? Futures.failed(failure)
+                        : findKey(post, table, null)
+                                .thenCompose(next ->
+                                        next.clock() != null && next.clock().id() == clock.id()
+                                                ? Futures.failed(failure)
+                                                : appendByOwnersClock(post, table, rows, next)));
     }
 
     /** A refused post may be a repeat from before the columns changed, or may lack only columns that the table would gain. */
@@ -186,8 +217,8 @@ public final class Poster {
         return post.key == null ? (int) (post.number % table.tablets()) : HashSpace.tabletOf(post.key, table.tablets());
     }
 
-    private Call.Append callFor(Post post, TableDefinition table, byte[] rows) {
-        var kind = new AppendKind.Post(id, post.number, post.receivedMillis, post.key);
+    private Call.Append callFor(Post post, TableDefinition table, long sentAtMillis, long clock, byte[] rows) {
+        var kind = new AppendKind.Post(id, post.number, sentAtMillis, clock, post.key);
         return Call.Append.of(
                 table.name(), table.id(), tabletOf(post, table), kind, table.schemaId(), RowFormat.NATIVE, rows);
     }

@@ -1,7 +1,5 @@
 package io.tidewater.server.tables;
 
-import io.tidewater.server.http.Parameters;
-import java.util.Optional;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -19,7 +17,9 @@ import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Parameters;
 import io.tidewater.server.http.Requester;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;

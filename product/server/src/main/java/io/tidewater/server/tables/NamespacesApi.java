@@ -1,21 +1,21 @@
 package io.tidewater.server.tables;
 
-import io.tidewater.server.http.Parameters;
-import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.Call;
-import java.util.function.BiFunction;
 import static io.tidewater.server.http.Handler.waiting;
 
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.client.table.Namespaces;
 import io.tidewater.server.access.Role;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Parameters;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The routes for a namespace's rules. */
@@ -65,8 +65,11 @@ public final class NamespacesApi {
     private Answer change(Exchange exchange, BiFunction<String, Integer, Call.Routed<Reply.Namespace>> change) {
         Parameters given = exchange.parameters().only("revision");
         String namespace = given.path("namespace");
-        int revision = ClientLogic.revisionIn(given).orElseGet(() -> exchange.await(namespaces(exchange).describe(namespace)).revision());
-        return Answer.json(exchange.await(client.caller(exchange).call(change.apply(namespace, revision))).rules());
+        int revision = ClientLogic.revisionIn(given)
+                .orElseGet(() ->
+                        exchange.await(namespaces(exchange).describe(namespace)).revision());
+        return Answer.json(exchange.await(client.caller(exchange).call(change.apply(namespace, revision)))
+                .rules());
     }
 
     private Answer applyRetention(Exchange exchange) {

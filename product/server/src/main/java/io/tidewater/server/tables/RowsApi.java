@@ -5,7 +5,9 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.connection.Poster;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.memory.DecodingMemory;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.formats.Gunzip;
@@ -17,12 +19,15 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Handler;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The route that takes rows in one plain request, with no stream. */
@@ -53,7 +58,15 @@ public final class RowsApi {
                 .executor(Runnable::run)
                 .build()
                 .asMap();
-        this.poster = new Poster(client.drawId(), recent, new PostDates(client.scheduler(), store)::now);
+        this.poster = new Poster(client.drawId(), recent, new PostDates(client.scheduler(), () -> latestTimeOf(store)));
+    }
+
+    private static Optional<Long> latestTimeOf(ObjectStore store) {
+        return IntStream.range(0, store.buckets().known())
+                .mapToObj(bucket -> store.storeTime(Keys.heartbeatsIn(bucket)))
+                .flatMap(Optional::stream)
+                .map(StoreTime::latestMillis)
+                .max(Long::compare);
     }
 
     public Endpoint endpoint() {
@@ -66,6 +79,7 @@ public final class RowsApi {
         // Before the body meets a definition that another sender looked up.
         exchange.grant().require(Role.WRITE, table.namespace());
         String key = keyOf(exchange);
+        PostDates.Moment arrival = poster.arrivalOf(key);
         var notes = new ConcurrentSkipListSet<String>();
         PostedFormat how = PostedFormat.of(exchange, notes::add);
         byte[] bytes = bodyOf(exchange);
@@ -79,7 +93,7 @@ public final class RowsApi {
             recent.remove(table);
         }
         try {
-            long rows = exchange.await(poster.post(caller, table, key, body));
+            long rows = exchange.await(poster.post(caller, table, key, arrival, body));
             return Answer.json(new Posted(rows, notes.isEmpty() ? null : List.copyOf(notes)));
         } catch (TidewaterException refusal) {
             throw how.explain(refusal, bytes);

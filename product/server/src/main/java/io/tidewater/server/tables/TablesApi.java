@@ -1,6 +1,5 @@
 package io.tidewater.server.tables;
 
-import java.util.Optional;
 import static io.tidewater.server.http.Handler.waiting;
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,6 +25,7 @@ import io.tidewater.server.http.Parameters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -194,8 +194,10 @@ public final class TablesApi {
                     ErrorCode.BAD_REQUEST,
                     "\"type\" goes with adding or widening, \"to\" with renaming, and \"dry_run\" with any change that has no type");
         }
-        if (revision.isPresent() && others.stream().allMatch(other -> other.rule().isEmpty())) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "revision goes with a change of a rule, and not of a column");
+        if (revision.isPresent()
+                && others.stream().allMatch(other -> other.rule().isEmpty())) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "revision goes with a change of a rule, and not of a column");
         }
         Tables tables = client.tables(exchange);
         if (typed != null) {
@@ -206,8 +208,10 @@ public final class TablesApi {
                             : tables.widenColumn(table, typed, type)));
         }
         TableDefinition now = client.describe(exchange);
-        TableDefinition read = revision.map(seen -> now.withRules(now.rules().withRevision(seen))).orElse(now);
-        return Answer.json(exchange.await(change.dryRun() ? tables.tryOut(read, others.getFirst()) : tables.change(read, others.getFirst())));
+        TableDefinition read = revision.map(seen -> now.withRules(now.rules().withRevision(seen)))
+                .orElse(now);
+        return Answer.json(exchange.await(
+                change.dryRun() ? tables.tryOut(read, others.getFirst()) : tables.change(read, others.getFirst())));
     }
 
     private static String needed(String field, @Nullable String value) {

@@ -9,6 +9,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.connection.Poster;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.simulator.check.Batch;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -112,9 +114,12 @@ class RandomPostsTest {
                         host -> new Poster(
                                 Ids.draw(host),
                                 new HashMap<>(),
-                                () -> Math.max(
-                                        host.wallMillis(),
-                                        Host.FIRST_WALL_MILLIS + cluster.world().nowNanos() / 1_000_000)))
+                                new PostDates(
+                                        host,
+                                        () -> Optional.of(Math.max(
+                                                host.wallMillis(),
+                                                Host.FIRST_WALL_MILLIS
+                                                        + cluster.world().nowNanos() / 1_000_000)))))
                 .post(
                         node.forwarder(),
                         TABLE,

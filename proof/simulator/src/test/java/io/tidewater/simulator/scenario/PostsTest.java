@@ -13,6 +13,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.connection.Poster;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.check.Batch;
@@ -42,20 +43,19 @@ class PostsTest {
     final Story story = new Story(Story.hasty().keyRetention(Duration.ofSeconds(KEPT_SECONDS)), 1);
 
     private Duration postersClockError = Duration.ZERO;
-    private final Poster poster = new Poster(
-            "poster", new HashMap<>(), () -> story.client.host().wallMillis() + postersClockError.toMillis());
+    private Poster poster =
+            new Poster("poster", new HashMap<>(), new PostDates(story.client.host(), this::storeMillis));
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aKeyIsKeptForItsTimeWhateverTheOwnersClocksSayAndThenForgottenUnasked(boolean storeTellsTheTime) {
-        story.cluster.store().tellTheTime(storeTellsTheTime);
+        tellTheTime(storeTellsTheTime);
         Machine first = story.owner();
         first.setClockError(Duration.ofHours(-1));
         story.peersOf(first).forEach(standby -> standby.setClockError(Duration.ofHours(1)));
         assertThat(postNewRow("key")).isEmpty();
 
         story.restartOwner();
-        postersClockError = storeTellsTheTime ? Duration.ZERO : Duration.ofHours(1);
         story.pass(KEPT_SECONDS - 15);
         assertThat(postNewRow("key")).contains(ErrorCode.KEY_REUSED);
 
@@ -82,8 +82,12 @@ class PostsTest {
     @ParameterizedTest
     @CsvSource({", 0", "key, 0", ", 600", "key, 600"})
     void aCopyThatAFrozenNodeSendsAfterItsKeyIsForgottenStoresNothing(@Nullable String key, int secondsFast) {
-        var poster =
-                new Poster("frozen", new HashMap<>(), () -> story.client.host().wallMillis() + 1000L * secondsFast);
+        var poster = new Poster(
+                "frozen",
+                new HashMap<>(),
+                new PostDates(
+                        story.client.host(),
+                        () -> Optional.of(story.client.host().wallMillis() + 1000L * secondsFast)));
         var sent = new ArrayList<Call<?>>();
         Caller recording = new Caller() {
             @Override
@@ -110,11 +114,8 @@ class PostsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without the store's time, a sender whose clock is behind looks like one that froze",
-            withExceptions = MultipleFailuresError.class)
     void aFastOwnerTakesNewPostsThoughTheStoreTellsNoTime() {
-        story.cluster.store().tellTheTime(false);
+        tellTheTime(false);
         Machine first = story.owner();
         first.setClockError(Duration.ofHours(1));
         story.peersOf(first).forEach(standby -> standby.setClockError(Duration.ofHours(1)));
@@ -122,7 +123,7 @@ class PostsTest {
 
         Optional<ErrorCode> refusal = postNewRow("key");
 
-        assertSoftly(fault -> fault.assertThat(refusal).isEmpty());
+        assertThat(refusal).isEmpty();
     }
 
     @Test
@@ -187,6 +188,18 @@ class PostsTest {
 
         assertThat(story.await(slow)).contains(ErrorCode.KEY_REUSED);
         assertSoftly(fault -> fault.assertThat(hasColumn("left")).isFalse());
+    }
+
+    private Optional<Long> storeMillis() {
+        return Optional.of(story.client.host().wallMillis() + postersClockError.toMillis());
+    }
+
+    /** The one that {@link #postNewRow} uses from now on was never told the time. */
+    private void tellTheTime(boolean tells) {
+        story.cluster.store().tellTheTime(tells);
+        if (!tells) {
+            poster = new Poster("poster", new HashMap<>(), new PostDates(story.client.host(), Optional::empty));
+        }
     }
 
     private void gainColumns() {

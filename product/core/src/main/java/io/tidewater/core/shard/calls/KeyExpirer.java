@@ -1,7 +1,9 @@
 package io.tidewater.core.shard.calls;
 
+import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.AppendKind;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
@@ -42,6 +44,7 @@ final class KeyExpirer {
     private final WaryClock clock;
     private final Set<Tablet> tablets = new LinkedHashSet<>();
     private final long beganNanos;
+    private final long clockId;
     private boolean running;
 
     /** No key has been forgotten, by any owner, that was to be kept for longer than this. */
@@ -50,9 +53,16 @@ final class KeyExpirer {
     KeyExpirer(ShardContext context) {
         this.context = context;
         this.beganNanos = context.env().loop().nanoTime();
+        // It stays exact as a double, for clients in JavaScript.
+        this.clockId = (BatchDigest.chain(beganNanos, context.env().loop().wallMillis()) >>> 12) + 1;
         this.clock = new WaryClock(this::toldTime, context.env().loop()::nanoTime, longestKept());
         this.forgottenThroughMillis = clock.now().earliestMillis();
         context.state().tablets().forEach(this::watch);
+    }
+
+    /** For a sender that cannot date its post by the store's clock. */
+    Reply.Clock readClock() {
+        return new Reply.Clock(clockId, clock.now().earliestMillis());
     }
 
     /** The record of a post. Its name is what makes two posts the same, and no key can spell that of a post without one. */
@@ -73,12 +83,16 @@ final class KeyExpirer {
      * waking. An answer holds only for a record that is logged at once.
      */
     BooleanSupplier latenessOf(AppendKind.Post post) {
+        if (post.clock() != 0 && post.clock() != clockId) {
+            return () -> true;
+        }
         long kept = keptMillis(post);
         long oldest = kept - Math.min(MARGIN.toMillis(), kept / MARGIN_DIVISOR);
         long arrived = clock.now().latestMillis();
         long dated = post.sentAtMillis() == 0 ? arrived : post.sentAtMillis();
-        // Without the store's time, the sender's date may be far from this node's.
-        long received = storeTime().isPresent() ? Math.min(dated, arrived) : arrived;
+        // A node of 0.4 that has no time from the store dates posts by its own clock, which may be far from this
+        // node's.
+        long received = storeTime().isPresent() || post.clock() != 0 ? Math.min(dated, arrived) : arrived;
         return () -> {
             long now = clock.now().earliestMillis();
             return now - dated > oldest

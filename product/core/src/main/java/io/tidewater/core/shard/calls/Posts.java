@@ -51,7 +51,8 @@ public final class Posts {
                                     .refusalForNewRows(
                                             known, tablet, context.state().quotaBytes())
                                     .map(refused -> Reply.Failure.of(refused.code(), refused.message()))
-                                    .orElse(null));
+                                    .orElse(null),
+                            context.env().level().current() >= 5 ? keys.readClock() : null);
                 });
     }
 
