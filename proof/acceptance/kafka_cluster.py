@@ -1,12 +1,14 @@
 """A real Kafka broker and real Connect workers, on loopback and on Java 17."""
 
 import json
+import shutil
 import subprocess
 import urllib.request
 from pathlib import Path
 from typing import Any
 
 from harness import CLEAN_ENV, JDK_17, PATIENCE_S, answers, free_port, wait_for_start, wait_until
+from releases import jdk_tool
 
 FOLDER = Path(__file__).with_name("kafka")
 
@@ -49,6 +51,16 @@ class Kafka:
         log = self.directory / "broker.log"
         wait_for_start([self.processes["broker"]], lambda: "Kafka Server started" in log.read_text(), "Kafka", log)
         self._launch("client", "-Xlog:disable", str(FOLDER / "Topics.java"), self.address, piped=True)
+
+    def install_sink_of(self, checkout: Path) -> None:
+        """Builds another release's sink, and puts it where this one's would be."""
+        jar = checkout / "connectors/kafka/target/plugin/tidewater-kafka.jar"
+        if not jar.exists():
+            build = "mvn -B -q -Dquick -Dmaven.test.skip -pl connectors/kafka -am package"
+            subprocess.run(
+                build.split(), cwd=checkout, env=CLEAN_ENV | {"JAVA_HOME": str(jdk_tool("java").parents[1])}, check=True
+            )
+        shutil.copy(jar, self.plugins)
 
     def start_worker(self, name: str, more: dict[str, object] | None = None) -> str:
         """Gives the address of its REST API."""

@@ -18,9 +18,13 @@ from tidewater import TidewaterError
 from conftest import running
 from harness import CLEAN_ENV, ROOT, DevCluster, SecuredCluster, wait_until
 from kafka_cluster import Kafka, ask_worker
+from releases import LAST, release
 
 TOKEN = SecuredCluster.TOKEN
+WRITER = "write-0123456789abcdef"
+BACKUP = "s3://tidewater/backup"
 PARTITIONS = 4
+EXACT_CONVERTER = "io.tidewater.kafka.ExactJsonConverter"
 
 
 @pytest.fixture
@@ -30,7 +34,18 @@ def kafka(tmp_path: Path) -> Iterator[Kafka]:
 
 @pytest.fixture
 def secured(tmp_path: Path) -> Iterator[DevCluster]:
-    yield from running(SecuredCluster(tmp_path))
+    cluster = SecuredCluster(tmp_path)
+    with (tmp_path / "tokens-file").open("a") as tokens:
+        print("write web", WRITER, file=tokens)
+    yield from running(cluster)
+
+
+def await_failure(worker: str, connector: str, words: str) -> None:
+    def has_failed() -> bool:
+        tasks = ask_worker(worker, "GET", f"/connectors/{connector}/status")["tasks"]
+        return any(words in task.get("trace", "") for task in tasks)
+
+    wait_until(has_failed, f"a task to fail with: {words}")
 
 
 class Clicks:
@@ -256,14 +271,11 @@ def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: Sec
     with tidewater.connect(secured.env["TIDEWATER_URL"], token=TOKEN, ca_file=secured.ca_file) as client:
         kafka.ask("send", "clicks", [change(None, "0"), change(1, "x"), change(7, "2")])
         ask_worker(worker, "PUT", "/connectors/web/config", settings)
+        await_failure(worker, "web", f"Set value.converter to {EXACT_CONVERTER}")
+        settings["value.converter"] = EXACT_CONVERTER
+        ask_worker(worker, "PUT", "/connectors/web/config", settings)
         assert ids_once_there("2") == ["0", "2"]
         assert client.scan("web.clicks").to_arrow().sort_by("id")["n"].to_pylist() == [None, 7]
-
-        ask_worker(worker, "PUT", "/connectors/web/stop")
-        ask_worker(worker, "DELETE", "/connectors/web/offsets")
-        ask_worker(worker, "PUT", "/connectors/web/config", settings | {"transforms": "after"})
-        ask_worker(worker, "PUT", "/connectors/web/resume")
-        assert ids_once_there("x") == ["0", "2", "x"]
 
         secured.create("web.bare", "id long, n long")
         kafka.ask("create", "bare", 1)
@@ -273,17 +285,107 @@ def test_the_sink_sees_what_the_workers_converter_and_transforms_do(secured: Sec
         bare = {name: value for name, value in settings.items() if not name.startswith("transforms")} | {
             "topics": "bare",
             "tidewater.table": "web.bare",
-            "value.converter": "org.apache.kafka.connect.json.JsonConverter",
             "value.converter.schema.content": json.dumps({"type": "struct", "fields": fields}),
         }
         ask_worker(worker, "PUT", "/connectors/bare/config", bare)
         wait_until(lambda: 3 in client.scan("web.bare").to_arrow()["id"].to_pylist(), "JSON without envelopes")
         assert client.scan("web.bare").to_arrow().sort_by("id").to_pylist() == [{"id": 0, "n": None}, {"id": 3, "n": 7}]
 
-    def traces(connector: str) -> str:
-        tasks = ask_worker(worker, "GET", f"/connectors/{connector}/status")["tasks"]
-        return "".join(task.get("trace", "") for task in tasks)
-
     ask_worker(worker, "PUT", "/connectors/hasty/config", settings | {"consumer.override.enable.auto.commit": "true"})
-    wait_until(lambda: "enable.auto.commit to false" in traces("hasty"), "the task to refuse automatic commits")
+    await_failure(worker, "hasty", "enable.auto.commit to false")
     assert "This release of Connect hides" not in (kafka.directory / "first.log").read_text()
+
+
+def test_an_upgrade_a_restore_a_gap_and_a_stray_commit_with_a_token_that_may_only_write(
+    secured: SecuredCluster, kafka: Kafka
+) -> None:
+    def send(*ids: int) -> None:
+        kafka.ask("send", "clicks", [(0, json.dumps({"id": each})) for each in ids])
+
+    def await_ids(*ids: int) -> None:
+        def stored() -> list[int]:
+            return sorted(client.scan("web.clicks").to_arrow()["id"].to_pylist())
+
+        wait_until(lambda: ids[-1] in stored(), f"record {ids[-1]}")
+        assert stored() == list(ids)
+
+    def stop() -> None:
+        ask_worker(worker, "PUT", "/connectors/web/stop")
+        wait_until(lambda: not ask_worker(worker, "GET", "/connectors/web/status")["tasks"], "the task to stop")
+
+    def go_on_from(offset: int) -> None:
+        stop()
+        place = {"partition": {"kafka_topic": "clicks", "kafka_partition": 0}, "offset": {"kafka_offset": offset}}
+        ask_worker(worker, "PATCH", "/connectors/web/offsets", {"offsets": [place]})
+        ask_worker(worker, "PUT", "/connectors/web/resume")
+
+    def progress() -> str:
+        streams = client.list_streams("web.clicks")
+        return "".join(str(stream.cursor) for stream in streams if stream.name.startswith("kafka-progress:"))
+
+    kafka.install_sink_of(release(LAST))
+    secured.create("web.clicks", "id long")
+    kafka.ask("create", "clicks", 1)
+    worker = kafka.start_worker("old", {"offset.flush.interval.ms": 500})
+    settings = {
+        "connector.class": "io.tidewater.kafka.TidewaterSinkConnector",
+        "topics": "clicks",
+        "tidewater.url": secured.env["TIDEWATER_URL"],
+        "tidewater.token": WRITER,
+        "tidewater.ca.file": str(secured.ca_file),
+        "tidewater.kafka.bootstrap.servers": kafka.address,
+        "tidewater.table": "web.${topic}",
+        "consumer.override.isolation.level": "read_committed",
+        "key.converter": "org.apache.kafka.connect.storage.StringConverter",
+        "value.converter": "org.apache.kafka.connect.json.JsonConverter",
+        "value.converter.schemas.enable": False,
+    }
+    with tidewater.connect(secured.env["TIDEWATER_URL"], token=TOKEN, ca_file=secured.ca_file) as client:
+        send(0, 1)
+        ask_worker(worker, "PUT", "/connectors/web/config", settings)
+        wait_until(lambda: [each[1] for each in kafka.ask("offsets", "clicks", "connect-web")] == [2], "a commit")
+        send(2)
+        kafka.processes["old"].terminate()
+        kafka.processes["old"].wait()
+        assert progress() == ""
+
+        shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)
+        send(3)
+        worker = kafka.start_worker("new", {"offset.flush.interval.ms": 500})
+        await_ids(0, 1, 2, 3)
+
+        stop()
+        secured.run("backup", "--to", BACKUP)
+        ask_worker(worker, "PUT", "/connectors/web/resume")
+        send(4)
+        await_ids(0, 1, 2, 3, 4)
+        stop()
+        secured.run("table", "drop", "web.clicks", "--yes")
+        secured.run("restore", "--from", BACKUP, "--table", "web.clicks")
+        ask_worker(worker, "PUT", "/connectors/web/resume")
+        await_ids(0, 1, 2, 3, 4)
+
+        # An aborted record and its marker reach no task, yet they are no gap once they have expired.
+        kafka.ask("abort", "clicks", '{"id": -1}')
+        wait_until(lambda: "next=7 " in progress(), "the sink to pass the marker")
+        kafka.ask("expire", "clicks", 7)
+        send(7)
+        await_ids(0, 1, 2, 3, 4, 7)
+
+        ask_worker(worker, "PUT", "/connectors/web/pause")
+        wait_until(
+            lambda: ask_worker(worker, "GET", "/connectors/web/status")["tasks"][0]["state"] == "PAUSED", "a pause"
+        )
+        send(8, 9, 10)
+        kafka.ask("expire", "clicks", 10)
+        await_failure(worker, "web", "Kafka has deleted the offsets 8 to 9")
+        go_on_from(10)
+        await_ids(0, 1, 2, 3, 4, 7, 10)
+
+        stop()
+        send(11, 12)
+        wait_until(lambda: kafka.ask("commit", "clicks", ["connect-web", [[0, 12, ""]]]), "the task to leave")
+        ask_worker(worker, "PUT", "/connectors/web/resume")
+        await_failure(worker, "web", "set neither by the sink nor through Connect")
+        go_on_from(12)
+        await_ids(0, 1, 2, 3, 4, 7, 10, 12)

@@ -1,5 +1,7 @@
 # A Kafka cursor says where it was written
 
+[A later decision](kafka-progress-lives-in-tidewater.md) replaces this.
+
 **The problem.** Only Kafka's commit could show that a table had gone back. A commit has 4,096 characters, comes late, and is erased when an operator sets the offset.
 
 **Chosen.** Each cursor ends with a stamp of two words, which is stored with its rows.

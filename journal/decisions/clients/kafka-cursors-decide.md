@@ -1,5 +1,7 @@
 # The Kafka sink seeks for itself, and checks each table's cursor
 
+[A later decision](kafka-progress-lives-in-tidewater.md) replaces part of this.
+
 **The problem.** [The first design](kafka-sink.md) assumed that everything before a run's first record was stored. Only Connect's bookkeeping said so, which is wrong after some rebalances and knows nothing of restores.
 
 **Chosen.** Two rules.

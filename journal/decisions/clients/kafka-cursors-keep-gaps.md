@@ -1,5 +1,7 @@
 # A Kafka cursor keeps its gaps, and a commit says where reading began
 
+[A later decision](kafka-progress-lives-in-tidewater.md) replaces this.
+
 **The problem.** A record that a cursor had passed without storing it was out of reach for good. And when the sink went back by itself, it stored records that an operator had skipped.
 
 **Chosen.** Two rules.

@@ -1,5 +1,7 @@
 # The Kafka sink reads five things from the worker's private fields
 
+[A later decision](kafka-ships-a-converter.md) replaces part of this.
+
 **The problem.** Five bugs had one cause: Connect knows the answer, and its API does not tell a sink. Each guess from the records was wrong for some input.
 
 | what | for |

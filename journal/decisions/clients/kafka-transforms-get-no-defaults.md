@@ -1,5 +1,7 @@
 # The Kafka sink stands before the JSON converter, so that transforms have no defaults to put in
 
+[A later decision](kafka-ships-a-converter.md) replaces part of this.
+
 **The problem.** Kafka's converter and most transforms replace a null by its field's default, and the converter drops the sign of a zero. The sink sees a record only after them all.
 Four fixes tried to find each value's original afterwards: [N502](../../bugs/clients/n502-kafka-good-defaults-refused.md), [N691](../../bugs/clients/n691-kafka-transforms-put-defaults-in.md), [N722 and N723](../../bugs/clients/n722-kafka-rename-onto-a-used-name.md). No list of transforms is complete.
 

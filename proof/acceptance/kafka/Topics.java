@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -52,6 +53,7 @@ public final class Topics {
                     switch (words.get(0).asText()) {
                         case "create" -> topics.create(topic, words.get(2).asInt());
                         case "delete" -> topics.admin.deleteTopics(List.of(topic)).all().get();
+                        case "expire" -> topics.expire(topic, words.get(2).asLong());
                         case "offsets" -> topics.readOffsets(words.get(2).asText());
                         case "commit" -> topics.commit(topic, words.get(2).get(0).asText(), words.get(2).get(1));
                         case "send" -> topics.send(topic, words.get(2));
@@ -82,6 +84,11 @@ public final class Topics {
             each.get();
         }
         return null;
+    }
+
+    /** Deletes partition 0's records before this offset, as retention does. */
+    private Object expire(String topic, long offset) throws Exception {
+        return admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset))).all().get();
     }
 
     /** The record and its marker take two offsets of partition 0. */

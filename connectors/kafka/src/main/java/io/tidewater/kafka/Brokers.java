@@ -62,6 +62,9 @@ final class Brokers implements Topics {
 
     @Override
     public Map<TopicPartition, OffsetAndMetadata> fetchCommits(Collection<TopicPartition> partitions) {
+        if (partitions.isEmpty()) {
+            return Map.of();
+        }
         var asked = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
         var commits = new HashMap<TopicPartition, OffsetAndMetadata>();
         try {
@@ -83,6 +86,16 @@ final class Brokers implements Topics {
 
     @Override
     public Map<TopicPartition, CompletableFuture<Long>> fetchEarliest(Collection<TopicPartition> partitions) {
+        return askLeaders(partitions, OffsetSpec.earliest());
+    }
+
+    @Override
+    public Map<TopicPartition, CompletableFuture<Long>> fetchEnds(Collection<TopicPartition> partitions) {
+        return askLeaders(partitions, OffsetSpec.latest());
+    }
+
+    private Map<TopicPartition, CompletableFuture<Long>> askLeaders(
+            Collection<TopicPartition> partitions, OffsetSpec which) {
         var described = admin.describeTopics(partitions.stream()
                         .map(TopicPartition::topic)
                         .distinct()
@@ -94,7 +107,7 @@ final class Brokers implements Topics {
                     partition,
                     Objects.requireNonNull(described.get(partition.topic()))
                             .toCompletionStage()
-                            .thenCompose(topic -> askLeader(topic, partition))
+                            .thenCompose(topic -> askLeader(topic, partition, which))
                             .exceptionally(thrown -> {
                                 throw failureOf(Objects.requireNonNullElse(thrown.getCause(), thrown));
                             })
@@ -104,14 +117,14 @@ final class Brokers implements Topics {
     }
 
     /** The admin client would look for a missing leader again and again, without a pause. */
-    private CompletionStage<Long> askLeader(TopicDescription topic, TopicPartition partition) {
+    private CompletionStage<Long> askLeader(TopicDescription topic, TopicPartition partition, OffsetSpec which) {
         if (topic.partitions().stream()
                 .noneMatch(each -> each.partition() == partition.partition()
                         && each.leader() != null
                         && !each.leader().isEmpty())) {
             throw new LeaderNotAvailableException(partition + " has no leader");
         }
-        return admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+        return admin.listOffsets(Map.of(partition, which))
                 .partitionResult(partition)
                 .toCompletionStage()
                 .thenApply(found -> found.offset());

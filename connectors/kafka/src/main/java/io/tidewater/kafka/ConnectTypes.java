@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Decimal;
@@ -94,12 +96,36 @@ final class ConnectTypes {
             Schema values = schema == null ? null : schema.valueSchema();
             var entries = new LinkedHashMap<@Nullable Object, @Nullable Object>(2 * map.size());
             map.forEach((key, inner) -> entries.put(valueOf(keys, key), valueOf(values, inner)));
+            if (entries.size() < map.size()) {
+                throw new BadRowException("two keys of a map stand for the same value");
+            }
             return entries;
         } else if (value instanceof Collection<?> list) {
             Schema elements = schema == null ? null : schema.valueSchema();
             return list.stream().map(element -> valueOf(elements, element)).toList();
         }
         return value;
+    }
+
+    /** Gives the name of an optional field that has its schema's default, or null if there is none. */
+    static @Nullable String findDefault(String name, @Nullable Schema schema, @Nullable Object value) {
+        if (schema == null || value == null) {
+            return null;
+        } else if (schema.isOptional() && Objects.deepEquals(value, schema.defaultValue())) {
+            return name;
+        }
+        String found = null;
+        if (value instanceof Struct struct) {
+            for (var fields = struct.schema().fields().iterator(); found == null && fields.hasNext(); ) {
+                var field = fields.next();
+                found = findDefault(field.name(), field.schema(), struct.getWithoutDefault(field.name()));
+            }
+        } else if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> inner) {
+            for (var values = inner.iterator(); found == null && values.hasNext(); ) {
+                found = findDefault(name, schema.valueSchema(), values.next());
+            }
+        }
+        return found;
     }
 
     @SuppressWarnings("JavaUtilDate") // Its java.sql subclasses refuse toInstant.

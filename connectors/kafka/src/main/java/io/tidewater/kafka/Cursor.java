@@ -14,11 +14,16 @@ record Cursor(long offset, int epoch) {
 
     static final Cursor NONE = new Cursor(0, UNKNOWN);
 
+    static Cursor at(long offset) {
+        return new Cursor(offset, UNKNOWN);
+    }
+
     static Cursor after(SinkRecord record) {
         int epoch = Originals.of(record).flatMap(ConsumerRecord::leaderEpoch).orElse(UNKNOWN);
         return new Cursor(record.originalKafkaOffset() + 1, epoch);
     }
 
+    /** Release 0.4 wrote further words, which no longer mean anything. */
     static Cursor parse(@Nullable String text) {
         if (text == null) {
             return NONE;
@@ -27,8 +32,15 @@ record Cursor(long offset, int epoch) {
         return new Cursor(Long.parseLong(parts[0]), parts.length == 1 ? UNKNOWN : Integer.parseInt(parts[1]));
     }
 
+    /** Whether the record is new to whoever has had those up to the other cursor: its offset is higher, or its leader later. */
     boolean isAfter(Cursor other) {
         return offset > other.offset || hasLaterLeaderThan(other);
+    }
+
+    /** The order in which Kafka took the records: by leader, and then by offset. */
+    boolean isBefore(Cursor other) {
+        boolean leadersDiffer = hasEpoch() && other.hasEpoch() && epoch != other.epoch;
+        return leadersDiffer ? epoch < other.epoch : offset < other.offset;
     }
 
     boolean hasLaterLeaderThan(Cursor other) {

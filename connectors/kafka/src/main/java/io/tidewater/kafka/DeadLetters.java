@@ -31,8 +31,7 @@ final class DeadLetters {
 
     /** Throws unless the record may be left out. */
     void report(SinkRecord record, TidewaterException why) {
-        var error = new DataException("offset " + record.originalKafkaOffset() + " of " + record.originalTopic() + "-"
-                + record.originalKafkaPartition() + " cannot be stored: " + why.getMessage());
+        var error = new DataException(cannotStore(record, why.getMessage()));
         if (reporter != null) {
             underWay.add(reporter.report(record, error));
         } else if (tolerated) {
@@ -41,6 +40,11 @@ final class DeadLetters {
         if (!tolerated) {
             throw error;
         }
+    }
+
+    static String cannotStore(SinkRecord record, @Nullable String why) {
+        return "offset " + record.originalKafkaOffset() + " of " + record.originalTopic() + "-"
+                + record.originalKafkaPartition() + " cannot be stored: " + why;
     }
 
     /** It comes before any cursor is sent, since a record that a cursor has passed is never looked at again. */

@@ -4,6 +4,9 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,8 +79,18 @@ record DeclaredJson(boolean mayLeaveOut) {
                 .anyMatch(declared -> declared.equalsIgnoreCase(name) && !members.containsKey(declared));
     }
 
-    /** Different numbers may round to one key. */
+    /** Different numbers may round to one key, and one decimal has many spellings, as a number or in Base64. */
     private static @Nullable Object asKey(@Nullable Object declared, @Nullable Object key) {
+        if (declared instanceof Map<?, ?> schema && "bytes".equals(schema.get("type")) && key instanceof String text) {
+            byte[] bytes = Base64.getMimeDecoder().decode(text);
+            if (!Decimal.LOGICAL_NAME.equals(schema.get("name"))
+                    || !(schema.get("parameters") instanceof Map<?, ?> parameters)) {
+                return ByteBuffer.wrap(bytes);
+            }
+            int scale = Integer.parseInt(String.valueOf(parameters.get(Decimal.SCALE_FIELD)));
+            var decimal = new BigDecimal(new BigInteger(bytes), scale);
+            return new JsonNumber(decimal.toString(), decimal);
+        }
         if (declared instanceof Map<?, ?> schema && key instanceof JsonNumber number) {
             return switch (String.valueOf(schema.get("type"))) {
                 case "float" -> (Object) (number.floatValue() + 0f);

@@ -31,8 +31,12 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
     /** The task bounds what all its writers hold together. */
     private static final StreamOptions OPTIONS = StreamOptions.defaults().withBufferBytes(Long.MAX_VALUE);
 
+    CompletableFuture<StreamWriter> open(TableName table, String stream) {
+        return client.streams().open(table, stream, OPTIONS);
+    }
+
     /** Fails with a {@link BadRowException} if it is these rows' own fault that they have no table. */
-    CompletableFuture<StreamWriter> open(TableName table, String stream, List<Row> rows) {
+    CompletableFuture<StreamWriter> openOrCreate(TableName table, String stream, List<Row> rows) {
         return client.tables()
                 .describe(table)
                 .exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_TABLE, () -> create(table, rows)))

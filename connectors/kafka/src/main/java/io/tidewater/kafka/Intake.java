@@ -63,7 +63,7 @@ final class Intake {
                 .toList();
         if (decided.isEmpty()) {
             if (nanos.getAsLong() - movedNanos > MOST_WAIT_NANOS) {
-                throw new BrokenRun.Undecided(first.offset() - 1);
+                throw BrokenRun.undecided(first.offset() - 1);
             }
             return null;
         }

@@ -16,10 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Undoes what Kafka's converter does to JSON without a schema. It rounds fractions, wraps long integers, and reorders members. */
@@ -38,29 +38,14 @@ final class OriginalJson {
         this.bytes = bytes;
     }
 
-    /** Gives the values as the record's bytes have them, if those are JSON. */
-    static Map<?, ?> restore(SinkRecord record, Map<?, ?> values, Conversion conversion) {
-        if (!(Originals.of(record).<Object>map(original -> original.value()).orElse(null) instanceof byte[] bytes)) {
+    /** Gives the values as the bytes have them, if those are JSON. */
+    static Map<?, ?> restore(byte[] bytes, Map<?, ?> values) {
+        var json = new OriginalJson(bytes);
+        try {
+            return json.restoreMembers(values, json.readAll(false));
+        } catch (IOException anotherFormat) {
             return values;
         }
-        if (record.valueSchema() == null) {
-            var json = new OriginalJson(bytes);
-            try {
-                return json.restoreMembers(values, json.readAll(false));
-            } catch (IOException anotherFormat) {
-                return values;
-            }
-        }
-        Map<?, ?> envelope = conversion.isPossible() ? envelopeOf(bytes, conversion.schema()) : null;
-        if (envelope != null) {
-            new DeclaredJson(conversion.schema() != null).check(envelope.get("schema"), envelope.get("payload"));
-            if (!conversion.isTrusted() && ExactConverter.isNeededBy(envelope)) {
-                throw new BadRowException("the converter may have changed a null or -0.0. In the connector, name"
-                        + " value.converter, and set " + SinkSettings.REPLACE_NULL + " to false, and the same for each"
-                        + " transform. To store defaults for nulls, set it to true");
-            }
-        }
-        return values;
     }
 
     /** Is null unless the bytes are JSON with a schema. */
@@ -80,8 +65,9 @@ final class OriginalJson {
         }
     }
 
-    /** For a schema that the converter has accepted. */
-    static @Nullable Object schemaOf(byte[] bytes) {
+    /** Reads a converter's setting that holds a schema, if it is given. */
+    static @Nullable Object schemaOf(@Nullable Object setting) {
+        byte[] bytes = Objects.toString(setting, "").getBytes(StandardCharsets.UTF_8);
         try (JsonParser parser = FACTORY.createParser(bytes)) {
             return parser.nextToken() == null ? null : new OriginalJson(bytes).read(parser);
         } catch (IOException e) {

@@ -23,7 +23,7 @@ record Place(long offset, Cursor last) {
     long seekOffset(long earliest) {
         long back = last.hasEpoch() ? Math.max(last.offset() - 1, offset - MOST_STEPS_BACK) : offset;
         // A seek before the earliest offset leaves the choice to the consumer's auto.offset.reset.
-        return offset == 0 ? earliest : Math.min(offset, Math.max(back, earliest));
+        return Math.max(earliest, Math.min(offset, back));
     }
 
     /**

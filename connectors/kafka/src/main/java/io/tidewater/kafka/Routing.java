@@ -51,6 +51,21 @@ final class Routing {
         return names.matcher(table.toString()).matches();
     }
 
+    /** The namespace of all tables, unless records or topics choose it. */
+    Optional<String> namespace() {
+        int dot = texts.get(0).indexOf('.');
+        return dot < 0 ? Optional.empty() : Optional.of(texts.get(0).substring(0, dot));
+    }
+
+    /** The table that a topic names by itself, if any. A transform may yet rename the topic. */
+    Optional<TableName> tableOf(String topic) {
+        try {
+            return goesByValue() ? Optional.empty() : Optional.of(tableOf(topic, Map.of()));
+        } catch (TidewaterException noName) {
+            return Optional.empty();
+        }
+    }
+
     TableName tableOf(String topic, Map<String, ?> values) {
         var name = new StringBuilder(texts.get(0));
         for (int i = 0; i < blanks.size(); i++) {

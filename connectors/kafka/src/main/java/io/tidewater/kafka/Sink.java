@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -46,11 +47,11 @@ final class Sink implements AutoCloseable {
             Map<TableName, List<Row>> rows, List<Map.Entry<SinkRecord, BadRowException>> refused, SinkRecord last) {}
 
     private final SinkTaskContext context;
-    private final Host host;
+    private final FetchedIds fetchedIds;
     private final Topics topics;
     private final Tidewater client;
     private final Destination destination;
-    private final EarlierTopics earlierTopics;
+    private final Newcomers newcomers;
     private final DeadLetters deadLetters;
     private final Routing routing;
     private final LongSupplier nanos;
@@ -58,15 +59,6 @@ final class Sink implements AutoCloseable {
     private final boolean checksCommits;
     private final Conversion conversion;
     private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
-
-    /** Assigned partitions that have no feed yet. */
-    private final Set<TopicPartition> unplaced = new HashSet<>();
-
-    /** Where the consumer began, for those of them that Connect has since offered to commit. */
-    private final Map<TopicPartition, Long> firstPositions = new HashMap<>();
-
-    /** A deletion revokes a topic's partitions, so these outlast the feeds. */
-    private final Map<String, Uuid> firstIds = new HashMap<>();
 
     /** What the feeds that need a seek have asked their leaders. */
     private final Map<TopicPartition, CompletableFuture<Long>> earliestOffsets = new HashMap<>();
@@ -84,105 +76,35 @@ final class Sink implements AutoCloseable {
     Sink(
             SinkSettings settings,
             SinkTaskContext context,
-            Host host,
+            FetchedIds fetchedIds,
             Tidewater client,
             Topics topics,
             LongSupplier nanos) {
         this.nanos = nanos;
         sentNanos = nanos.getAsLong();
         this.context = context;
-        this.host = host;
+        this.fetchedIds = fetchedIds;
         this.client = client;
         this.topics = topics;
         destination = new Destination(client.async(), settings);
-        earlierTopics = new EarlierTopics(client.async(), settings);
+        newcomers = new Newcomers(settings, context, client.async(), topics, nanos);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
         checksCommits = !settings.states(SinkSettings.ISOLATION);
-        conversion = host.makeConverterExact(settings.wantsDefaults())
-                .orElseGet(() -> new Conversion(null, settings.decidesOnNulls()));
+        conversion = new Conversion(settings);
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
-        host.onRefusal((partition, offset) -> {
-            if (feeds.containsKey(partition)) {
-                feedOf(partition).addStray(offset);
-            }
-        });
     }
 
     /** The brokers are asked later, since Connect would not repeat this call if they did not answer. */
     void assign(Collection<TopicPartition> partitions) {
-        unplaced.addAll(partitions);
-    }
-
-    private void place(Set<TopicPartition> partitions) {
-        if (partitions.isEmpty()) {
-            return;
-        }
-        Map<String, Uuid> ids = fetchIds(partitions);
-        Map<TopicPartition, OffsetAndMetadata> commits = topics.fetchCommits(partitions);
-        for (TopicPartition partition : List.copyOf(partitions)) {
-            begin(partition, startOf(partition, ids.get(partition.topic()), commits.get(partition)));
-            unplaced.remove(partition);
-            firstPositions.remove(partition);
-        }
-    }
-
-    private Bookmark startOf(TopicPartition partition, @Nullable Uuid topicId, @Nullable OffsetAndMetadata commit) {
-        if (topicId == null) {
-            return Bookmark.startOf(null);
-        }
-        boolean madeAgain =
-                !firstIds.computeIfAbsent(partition.topic(), topic -> topicId).equals(topicId);
-        if (commit != null) {
-            Bookmark start = Bookmark.of(commit, topics.clusterId(), topicId);
-            if (Bookmark.isForeign(commit, topics.clusterId()) && !routing.goesByValue()) {
-                meetTable(partition, topicId, start.ledger());
-            }
-            return start;
-        }
-        if (madeAgain || destination.settings().startsAtEarliest()) {
-            return Bookmark.startOf(topicId);
-        }
-        // The partition's end may have moved since the consumer took it. Connect tells that position only in a
-        // commit, and keeps it for as long as every put throws.
-        Long position = firstPositions.get(partition);
-        if (position == null) {
-            context.requestCommit();
-            throw new RetriableException("waiting for Connect to say where it began to read " + partition);
-        }
-        earlierTopics.forget();
-        return Bookmark.at(topicId, Ledger.Origin.END, position);
-    }
-
-    /**
-     * An offset that was set or mirrored knows nothing of the table, which may be restored or reset before its next record. A table
-     * that refuses this is left to refuse that record.
-     */
-    private void meetTable(TopicPartition partition, Uuid topicId, Ledger ledger) {
-        try {
-            TableName table = routing.tableOf(partition.topic(), Map.of());
-            Cursor cursor = Waits.await(earlierTopics.fetchCursor(table, partition, topicId), "Tidewater");
-            if (cursor.equals(Cursor.NONE)) {
-                Waits.await(earlierTopics.noteStart(table, partition, topicId, ledger), "Tidewater");
-            } else {
-                ledger.noteAtStart(table, cursor.offset());
-            }
-        } catch (TidewaterException e) {
-            LOG.warn("The table of {} cannot be read yet: {}", partition, e.getMessage());
-        }
+        newcomers.add(partitions);
     }
 
     /** In a rebalance, Connect can also drop fetched records of the partitions that stay. So those begin anew too. */
     void revoke(Collection<TopicPartition> partitions) {
         for (TopicPartition partition : partitions) {
-            unplaced.remove(partition);
-            firstPositions.remove(partition);
-            earliestOffsets.remove(partition);
-            topics.forget(partition);
-            PartitionFeed feed = feeds.remove(partition);
-            if (feed != null) {
-                feed.abandon();
-            }
+            newcomers.remove(partition);
+            end(partition);
         }
         Map.copyOf(feeds).forEach((partition, feed) -> begin(partition, feed.bookmark()));
     }
@@ -195,7 +117,7 @@ final class Sink implements AutoCloseable {
         // Otherwise a retry would wait for Connect's next commit.
         context.timeout(RETRY_MILLIS);
         feeds.values().forEach(feed -> feed.pass(Seek.ASKED));
-        place(unplaced);
+        newcomers.placeAll().forEach(this::begin);
         if (bytesUnderWay > MOST_BYTES_UNDER_WAY) {
             onEach(feeds.keySet(), PartitionFeed::awaitStored);
             bytesUnderWay = 0;
@@ -235,16 +157,18 @@ final class Sink implements AutoCloseable {
                 .toList();
         // A partition without a leader must not hold up the others, so only a first question is awaited, and briefly.
         Waits.awaitBriefly(askLeaders(waiting, Objects::isNull));
+        var answers = new HashMap<TopicPartition, Long>();
         for (TopicPartition partition : waiting) {
             Waits.answerIfAny(Objects.requireNonNull(earliestOffsets.get(partition)))
-                    .ifPresent(earliest -> {
-                        long offset = feedOf(partition).bookmark().place().seekOffset(earliest);
-                        offset = host.maySkipAhead() ? Math.max(offset, earliest) : offset;
-                        context.offset(partition, offset);
-                        feedOf(partition).seekTo(offset, earliest);
-                    });
+                    .ifPresent(earliest -> answers.put(partition, earliest));
         }
-        var unused = askLeaders(waiting, CompletableFuture::isCompletedExceptionally);
+        // The answer may be that of a new topic.
+        checkTopics(answers.keySet());
+        answers.keySet().retainAll(feeds.keySet());
+        answers.forEach((partition, earliest) -> feedOf(partition).requireOffsetsFrom(earliest));
+        answers.forEach((partition, earliest) ->
+                context.offset(partition, feedOf(partition).beginSeek(earliest)));
+        var unused = askLeaders(waiting, answer -> answer != null && answer.isCompletedExceptionally());
     }
 
     private Collection<CompletableFuture<Long>> askLeaders(
@@ -263,16 +187,16 @@ final class Sink implements AutoCloseable {
         Map<TopicPartition, List<SinkRecord>> given = records.stream()
                 .collect(Collectors.groupingBy(
                         record -> new TopicPartition(record.originalTopic(), record.originalKafkaPartition())));
-        given.forEach((partition, own) -> lookBefore(partition, own.get(0).originalKafkaOffset()));
+        checkJumps(given);
         for (TopicPartition partition : List.copyOf(feeds.keySet())) {
             on(partition, feed -> {
                 if (feed.seek() != Seek.MADE || !(given.containsKey(partition) || feed.holdsRecords())) {
-                    feed.tookNothing();
                     return;
                 }
-                Uuid id = feed.topicId();
-                if (id != null && !host.fetchedId(partition.topic()).orElse(id).equals(id)) {
-                    throw new BrokenRun.AnotherTopic();
+                Uuid id = feed.source().topicId();
+                if (!fetchedIds.of(partition.topic()).orElse(id).equals(id)) {
+                    throw new BrokenRun(
+                            BrokenRun.Remedy.READ_AGAIN, "the brokers give its topic another id than the consumer has");
                 }
                 Intake.Ready ready = feed.receive(given.getOrDefault(partition, List.of()));
                 if (ready != null) {
@@ -290,43 +214,38 @@ final class Sink implements AutoCloseable {
         }));
     }
 
-    /** One missing offset, such as a transaction's marker, cannot hide both a deleted record and a skipped one. */
-    private void lookBefore(TopicPartition partition, long first) {
-        if (mayHaveSkipped(partition) && first > feedOf(partition).fetched() + 1) {
-            long earliest = fetchEarliest(partition);
-            if (earliest < first) {
-                followRetention(partition, earliest);
-            }
+    /**
+     * A consumer that retention overtakes jumps ahead without a word. Offsets are also missing for harmless reasons, such as
+     * transactions and compaction. So records that follow a jump are taken only if Kafka still has the offset where it began.
+     */
+    private void checkJumps(Map<TopicPartition, List<SinkRecord>> given) {
+        List<TopicPartition> jumped = given.entrySet().stream()
+                .filter(own -> isReading(own.getKey())
+                        && own.getValue().get(0).originalKafkaOffset()
+                                > feedOf(own.getKey()).fetched())
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!jumped.isEmpty()) {
+            topics.fetchEarliest(jumped).forEach((partition, answer) -> {
+                if (Waits.awaitIfComing(answer).orElse(Long.MAX_VALUE)
+                        > feedOf(partition).fetched()) {
+                    storeAndReadAgain(partition);
+                }
+            });
         }
     }
 
-    /** No record need follow a skip. Gives the partitions whose leaders have not answered. */
-    private Set<TopicPartition> lookAhead(List<TopicPartition> partitions) {
-        var unsure =
-                new HashSet<>(partitions.stream().filter(this::mayHaveSkipped).toList());
-        Map<TopicPartition, CompletableFuture<Long>> asked = unsure.isEmpty() ? Map.of() : topics.fetchEarliest(unsure);
-        Waits.awaitBriefly(asked.values());
-        asked.forEach((partition, answer) -> {
-            // A topic that was just deleted has no answer either.
-            if (answer.isDone() && !answer.isCompletedExceptionally() && unsure.remove(partition)) {
-                followRetention(partition, answer.join());
-            }
+    /** The new run's seek stops the task if offsets are gone. */
+    private void storeAndReadAgain(TopicPartition partition) {
+        send(List.of(partition));
+        on(partition, feed -> {
+            feed.awaitStored();
+            readAgain(partition, feed.bookmark(), "Kafka may have deleted the offsets that follow");
         });
-        return unsure;
     }
 
-    private boolean mayHaveSkipped(TopicPartition partition) {
-        return host.maySkipAhead()
-                && feeds.containsKey(partition)
-                && feedOf(partition).seek() == Seek.MADE;
-    }
-
-    private void followRetention(TopicPartition partition, long earliest) {
-        if (earliest > feedOf(partition).fetched()) {
-            send(List.of(partition));
-            on(partition, PartitionFeed::awaitStored);
-            readAgain(partition, feedOf(partition).bookmark(), "Kafka has deleted its offsets before " + earliest);
-        }
+    private boolean isReading(TopicPartition partition) {
+        return feeds.containsKey(partition) && feedOf(partition).seek() == Seek.MADE;
     }
 
     private Routed route(PartitionFeed feed, List<SinkRecord> records, SinkRecord last) {
@@ -336,17 +255,17 @@ final class Sink implements AutoCloseable {
             if (record.value() == null) {
                 continue;
             }
+            boolean isOld = feed.wasDealtWith(record);
             try {
                 Row row = Row.of(record, conversion);
                 TableName table = routing.tableOf(record.topic(), row.values());
-                if (!feed.wasSkipped(record, table)) {
+                if (!isOld || feed.refills(table, record)) {
                     rows.computeIfAbsent(table, first -> new ArrayList<>()).add(row);
                 }
             } catch (BadRowException bad) {
-                if (feed.precedesStart(record)) {
+                if (isOld) {
                     continue;
                 }
-                feed.addStray(record.originalKafkaOffset());
                 refused.add(Map.entry(record, bad));
                 if (!deadLetters.areTolerated()) {
                     // Connect flushes a task that has failed, and later rows would take a cursor past this record.
@@ -365,116 +284,135 @@ final class Sink implements AutoCloseable {
     }
 
     private void checkTopics(Collection<TopicPartition> partitions) {
-        Map<String, Uuid> ids = fetchIds(partitions);
-        for (TopicPartition partition : partitions) {
-            Uuid id = ids.get(partition.topic());
-            if (!Objects.equals(id, feedOf(partition).topicId())) {
-                readAgain(partition, Bookmark.startOf(id), "its topic has been deleted or made again");
-            } else if (id == null && feedOf(partition).hasUnsent()) {
-                throw new ConnectException("the brokers in " + SinkSettings.BROKERS + " have no topic "
-                        + partition.topic() + ": name those that this connector reads from");
-            }
-        }
-    }
-
-    /** Stores what these partitions hold, and gives the offsets before which nothing is needed again. */
-    Map<TopicPartition, OffsetAndMetadata> flush(Map<TopicPartition, OffsetAndMetadata> consumed) {
-        consumed.forEach((partition, position) -> {
-            if (unplaced.contains(partition)) {
-                firstPositions.put(partition, position.offset());
+        Map<TopicPartition, Source> sources = topics.fetchSources(partitions);
+        onEach(partitions, (partition, feed) -> {
+            if (!feed.source().equals(sources.get(partition))) {
+                placeAgain(partition, "its topic has been deleted or made again");
             }
         });
-        List<TopicPartition> partitions;
-        String clusterId;
-        Set<TopicPartition> unsure;
+    }
+
+    /**
+     * Stores what these partitions hold, and saves their progress. The offsets that it gives Connect to commit follow that progress,
+     * so that Kafka's tools show the connector's lag.
+     */
+    Map<TopicPartition, OffsetAndMetadata> flush(Map<TopicPartition, OffsetAndMetadata> consumed) {
+        Set<TopicPartition> partitions = consumed.keySet();
         try {
-            // Otherwise the next owner of a partition that is read from its end would begin at a later end.
-            place(firstPositions.keySet());
-            partitions = consumed.keySet().stream().filter(feeds::containsKey).toList();
-            clusterId = topics.clusterId();
+            newcomers.placeAt(consumed).forEach(this::begin);
             send(partitions);
             onEach(partitions, PartitionFeed::awaitStored);
-            unsure = lookAhead(partitions);
+            followConsumer(consumed);
+            passMarkers(partitions);
+            onEach(partitions, PartitionFeed::save);
+            onEach(partitions, PartitionFeed::awaitSaved);
         } catch (RuntimeException e) {
             LOG.warn("No offsets are committed this time: {}", e.getMessage());
             failure = e instanceof RetriableException ? failure : e;
             return Map.of();
         }
-        // No partition can be left out, since Connect would fill in its last offset without the bookmark. But a commit
-        // for nothing but deleted topics can be spared, which would be retried for a minute.
-        if (partitions.stream().allMatch(partition -> feedOf(partition).topicId() == null)) {
+        // Connect would commit an offset of its own, without the signature, for a partition that is left out, and in
+        // place of one that is beyond its own.
+        if (!feeds.keySet().containsAll(partitions)) {
             return Map.of();
         }
-        var safe = new HashMap<TopicPartition, OffsetAndMetadata>();
-        consumed.forEach((partition, offset) -> {
-            PartitionFeed feed = feeds.get(partition);
-            if (feed != null) {
-                if (!unsure.contains(partition)) {
-                    feed.consumedUpTo(offset.offset());
-                }
-                safe.put(partition, feed.bookmark().toCommit(clusterId, offset.offset()));
+        var commits = new HashMap<TopicPartition, OffsetAndMetadata>();
+        onEach(partitions, (partition, feed) -> {
+            long offset = Math.min(
+                    feed.bookmark().place().offset(),
+                    Objects.requireNonNull(consumed.get(partition)).offset());
+            commits.put(partition, new OffsetAndMetadata(offset, feed.source().signature()));
+        });
+        return commits;
+    }
+
+    /** No record need follow a {@linkplain #checkJumps jump}, so Connect's offsets count only once Kafka shows that there was none. */
+    private void followConsumer(Map<TopicPartition, OffsetAndMetadata> consumed) {
+        List<TopicPartition> reading =
+                consumed.keySet().stream().filter(this::isReading).toList();
+        Waits.briefAnswers(topics.fetchEarliest(reading)).forEach((partition, earliest) -> {
+            if (earliest > feedOf(partition).fetched()) {
+                storeAndReadAgain(partition);
+            } else {
+                feedOf(partition)
+                        .consumedUpTo(
+                                Objects.requireNonNull(consumed.get(partition)).offset());
             }
         });
-        return safe;
+    }
+
+    /**
+     * Connect does not count a transaction's marker at the end of a quiet partition. Once retention had deleted it, it would look like
+     * a lost record. So the sink reads it while it is there, if it may.
+     */
+    private void passMarkers(Collection<TopicPartition> partitions) {
+        List<TopicPartition> idle = partitions.stream()
+                .filter(partition -> isReading(partition) && feedOf(partition).hasBeenIdle())
+                .toList();
+        Waits.briefAnswers(topics.fetchEnds(idle)).forEach((partition, end) -> {
+            long from = feedOf(partition).fetched();
+            try {
+                if (end > from) {
+                    Topics.Committed found = topics.fetchCommitted(partition, from, Cursor.at(end));
+                    long decided = Math.min(end, found.decidedBefore());
+                    feedOf(partition).consumedUpTo(found.offsets().stream().reduce(decided, Math::min));
+                }
+            } catch (ConnectException unreadable) {
+                LOG.debug("The end of {} cannot be read", partition, unreadable);
+            } finally {
+                topics.forget(partition);
+            }
+        });
     }
 
     private void onEach(Collection<TopicPartition> partitions, Consumer<PartitionFeed> step) {
-        List.copyOf(partitions).forEach(partition -> on(partition, step));
+        onEach(partitions, (partition, feed) -> step.accept(feed));
     }
 
-    /** A task that is fenced cannot tell whether it is the zombie. It reads again, which only the partition's owner can keep doing. */
+    private void onEach(Collection<TopicPartition> partitions, BiConsumer<TopicPartition, PartitionFeed> step) {
+        List.copyOf(partitions).forEach(partition -> on(partition, feed -> step.accept(partition, feed)));
+    }
+
+    /** Takes a step on the partition's run, if it has one, and begins another run if that one breaks. */
     private void on(TopicPartition partition, Consumer<PartitionFeed> step) {
-        PartitionFeed feed = feedOf(partition);
+        PartitionFeed feed = feeds.get(partition);
         try {
-            step.accept(feed);
+            if (feed != null) {
+                step.accept(feed);
+            }
         } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.STREAM_FENCED && e.code() != ErrorCode.SCHEMA_CONFLICT) {
+            // A task that is fenced cannot tell whether it is the zombie. It begins again, which only the partition's
+            // owner can keep doing.
+            if (e.code() == ErrorCode.STREAM_FENCED) {
+                placeAgain(partition, e.getMessage());
+            } else if (e.code() == ErrorCode.SCHEMA_CONFLICT) {
+                readAgain(partition, feedOf(partition).bookmark(), e.getMessage());
+            } else {
                 throw e;
             }
-            readAgain(partition, feed.bookmark(), e.getMessage());
         } catch (BrokenRun broken) {
             // The records may be those of a new topic.
             checkTopics(List.of(partition));
-            if (feedOf(partition).equals(feed)) {
-                readAgain(partition, mend(partition, feed.bookmark(), broken), broken.getMessage());
+            if (feeds.containsKey(partition)) {
+                repair(partition, feedOf(partition).bookmark(), broken);
             }
         }
     }
 
-    /** Finds a start from which nothing is missed, or fails the task. */
-    private Bookmark mend(TopicPartition partition, Bookmark reached, BrokenRun broken) {
-        if (broken instanceof BrokenRun.EarlierLeader) {
-            throw new ConnectException("in " + partition + ", " + broken.getMessage() + ", as after two unclean leader"
-                    + " elections, so it may be stored already. If that remains so after a restart, set the"
-                    + " connector's offsets past that leader's records");
+    private void repair(TopicPartition partition, Bookmark reached, BrokenRun broken) {
+        switch (broken.remedy) {
+            case READ_AGAIN -> readAgain(partition, reached, broken.getMessage());
+            case SEARCH_FROM_START -> readAgain(partition, reached.searchFromStart(), broken.getMessage());
+            case PLACE_AGAIN -> placeAgain(partition, broken.getMessage());
+            case STOP -> throw broken;
         }
-        if (!(broken instanceof BrokenRun.TableIsBehind behind)) {
-            return broken instanceof BrokenRun.OffsetsReused ? reached.searchFromStart() : reached;
-        }
-        long earliest = fetchEarliest(partition);
-        if (behind.wentBack && behind.cursor < earliest) {
-            throw cannotRefill(behind, partition + " now begins at " + earliest);
-        }
-        if (behind.wentBack
-                && behind.cursor < reached.place().passed().offset()
-                && topics.mayBeCompacted(partition.topic())) {
-            throw cannotRefill(behind, "compaction may have removed some from " + partition);
-        }
-        long from = Math.max(earliest, Math.min(behind.cursor, reached.place().offset()));
-        if (from == earliest) {
-            reached.ledger().forgetUnlistedBefore(earliest);
-        }
-        // The run then reads the record before it, and searches from the start only if a later leader has replaced
-        // that.
-        boolean checksLeader = from > earliest && behind.beforeElection.hasEpoch();
-        return reached.goBackTo(
-                checksLeader ? new Place(from, new Cursor(from, behind.beforeElection.epoch())) : Place.at(from));
     }
 
-    private ConnectException cannotRefill(BrokenRun loss, String why) {
-        return new ConnectException(loss.getMessage() + ", as in a restore, and " + why + ". "
-                + destination.settings().howToStartOver() + " to go on with those that Kafka still has"
-                + EarlierTopics.WARNING);
+    /** Has the partition's next run begin from what Tidewater has stored. */
+    private void placeAgain(TopicPartition partition, @Nullable String why) {
+        LOG.warn("Looking up where to go on with {}, because {}", partition, why);
+        end(partition);
+        newcomers.add(List.of(partition));
     }
 
     private void readAgain(TopicPartition partition, Bookmark start, @Nullable String why) {
@@ -487,34 +425,28 @@ final class Sink implements AutoCloseable {
     }
 
     private void begin(TopicPartition partition, Bookmark start) {
-        earliestOffsets.remove(partition);
-        topics.forget(partition);
+        end(partition);
         var intake = new Intake(partition, checksCommits ? topics : null, nanos);
-        PartitionFeed earlier = feeds.put(
-                partition, new PartitionFeed(partition, start, intake, destination, earlierTopics, deadLetters));
-        if (earlier != null) {
-            earlier.abandon();
-        }
+        feeds.put(partition, new PartitionFeed(partition, start, intake, destination, deadLetters));
     }
 
-    private long fetchEarliest(TopicPartition partition) {
-        return Waits.await(
-                Objects.requireNonNull(topics.fetchEarliest(List.of(partition)).get(partition)), "Kafka");
+    private void end(TopicPartition partition) {
+        earliestOffsets.remove(partition);
+        topics.forget(partition);
+        PartitionFeed feed = feeds.remove(partition);
+        if (feed != null) {
+            feed.abandon();
+        }
     }
 
     private PartitionFeed feedOf(TopicPartition partition) {
         return Objects.requireNonNull(feeds.get(partition), () -> partition + " is not assigned");
     }
 
-    private Map<String, Uuid> fetchIds(Collection<TopicPartition> partitions) {
-        return partitions.isEmpty()
-                ? Map.of()
-                : topics.fetchIds(partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
-    }
-
     @Override
     public void close() {
         try (client) {
+            newcomers.close();
             topics.close();
         }
     }

@@ -8,12 +8,14 @@ import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Range;
@@ -28,7 +30,8 @@ final class SinkSettings extends AbstractConfig {
     static final String TABLE = "tidewater.table";
     static final String CREATE = "tidewater.create";
     static final String ISOLATION = "consumer.override.isolation.level";
-    static final String REPLACE_NULL = "value.converter.replace.null.with.default";
+    static final String PROGRESS_TABLE = "tidewater.progress.table";
+    static final String ACCEPT_DEFAULTS = "tidewater.accept.defaults";
     private static final String CA_FILE = "tidewater.ca.file";
     private static final String PARTITION_BY = "tidewater.create.partition.by";
     private static final String TABLETS = "tidewater.create.tablets";
@@ -84,7 +87,7 @@ final class SinkSettings extends AbstractConfig {
                         PARTITION_BY,
                         ConfigDef.Type.STRING,
                         "",
-                        SinkSettings::requirePartitioning,
+                        unlessBlank(list -> PartitionTerm.split(list).forEach(PartitionTerm::checkSyntax)),
                         LOW,
                         "How created tables are partitioned, such as day(at).")
                 .define(
@@ -94,6 +97,19 @@ final class SinkSettings extends AbstractConfig {
                         Range.between(1, Limits.MAX_TABLETS_PER_TABLE),
                         LOW,
                         "The tablets of a created table.")
+                .define(
+                        PROGRESS_TABLE,
+                        ConfigDef.Type.STRING,
+                        "",
+                        unlessBlank(TableName::parse),
+                        LOW,
+                        "The table that holds the connector's progress. By default it is kafka_progress, in the namespace of the others.")
+                .define(
+                        ACCEPT_DEFAULTS,
+                        ConfigDef.Type.BOOLEAN,
+                        false,
+                        LOW,
+                        "Stores a field's default though the converter or a transform may have put it in place of a null.")
                 .define(
                         FLUSH_MILLIS,
                         ConfigDef.Type.INT,
@@ -116,11 +132,12 @@ final class SinkSettings extends AbstractConfig {
         };
     }
 
-    private static void requirePartitioning(String key, Object value) {
-        if (value instanceof String terms && !terms.isBlank()) {
-            readBy(list -> PartitionTerm.split(list).forEach(PartitionTerm::checkSyntax))
-                    .ensureValid(key, terms);
-        }
+    private static ConfigDef.Validator unlessBlank(Consumer<String> reader) {
+        return (key, value) -> {
+            if (value instanceof String text && !text.isBlank()) {
+                readBy(reader).ensureValid(key, text);
+            }
+        };
     }
 
     private static void requireFile(String key, Object value) {
@@ -151,15 +168,10 @@ final class SinkSettings extends AbstractConfig {
         return String.valueOf(originals().getOrDefault("consumer.override.group.id", "connect-" + connector()));
     }
 
-    /** Whether a partition without a committed offset is read from its start. */
+    /** Whether a partition that the connector has never read is read from its start. */
     boolean startsAtEarliest() {
         Object reset = originals().get("consumer.override.auto.offset.reset");
         return reset == null || reset.toString().strip().equals("earliest");
-    }
-
-    /** Under {@code latest}, a reset does not read a partition from its start. */
-    String howToStartOver() {
-        return startsAtEarliest() ? "Reset the connector's offsets" : "Set the connector's offsets to 0";
     }
 
     /** Otherwise the worker's own setting holds, which a sink cannot see. */
@@ -167,25 +179,35 @@ final class SinkSettings extends AbstractConfig {
         return originals().get(connectSetting) != null;
     }
 
-    /** Connect ignores a connector's settings for a converter that the connector does not name. */
-    boolean decidesOnNulls() {
-        return wantsDefaults() || (states(REPLACE_NULL) && states("value.converter"));
+    boolean hasTransforms() {
+        return states("transforms") && !isSetTo("transforms", "");
     }
 
-    boolean wantsDefaults() {
-        return isSetTo(REPLACE_NULL, "true");
+    boolean acceptsDefaults() {
+        return getBoolean(ACCEPT_DEFAULTS);
     }
 
     boolean toleratesErrors() {
         return isSetTo("errors.tolerance", "all");
     }
 
-    private boolean isSetTo(String connectSetting, String value) {
+    boolean isSetTo(String connectSetting, String value) {
         return String.valueOf(originals().get(connectSetting)).strip().equalsIgnoreCase(value);
     }
 
     Routing routing() {
         return new Routing(getString(TABLE));
+    }
+
+    TableName progressTable() {
+        return text(PROGRESS_TABLE).isEmpty()
+                ? new TableName(routing().namespace().orElse("kafka"), "kafka_progress")
+                : TableName.parse(text(PROGRESS_TABLE));
+    }
+
+    /** The stream that takes a partition's records in each table. */
+    String streamOf(TopicPartition partition, Source source) {
+        return "kafka:" + connector() + ":" + partition + ":" + source.topicId();
     }
 
     boolean creates() {

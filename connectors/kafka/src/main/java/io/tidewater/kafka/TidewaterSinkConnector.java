@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
+import org.jspecify.annotations.Nullable;
 
 /** Writes topics to tables, each record once. docs/kafka.md is its manual. */
 public final class TidewaterSinkConnector extends SinkConnector {
@@ -60,12 +63,29 @@ public final class TidewaterSinkConnector extends SinkConnector {
         }
         try (var brokers = new Brokers(settings)) {
             brokers.requireAnswer();
+            var unused = brokers.fetchSources(
+                    Stream.of(String.valueOf(settings.originals().getOrDefault("topics", ""))
+                                    .split(",", -1))
+                            .filter(topic -> !topic.isBlank())
+                            .map(topic -> new TopicPartition(topic.strip(), 0))
+                            .toList());
         } catch (KafkaException e) {
             refuse.accept(
                     SinkSettings.BROKERS,
                     "cannot use Kafka with the " + SinkSettings.KAFKA + "* settings: "
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage());
         }
+    }
+
+    /** Connect calls this before it sets or resets offsets, and refuses the request if it throws. */
+    @Override
+    public boolean alterOffsets(Map<String, String> given, Map<TopicPartition, @Nullable Long> offsets) {
+        var own = new SinkSettings(given);
+        try (Tidewater client = own.client().build();
+                var brokers = new Brokers(own)) {
+            new OffsetChanges(new Inventory(client.async(), own), brokers).record(offsets);
+        }
+        return true;
     }
 
     @Override

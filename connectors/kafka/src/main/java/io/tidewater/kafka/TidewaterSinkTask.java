@@ -23,15 +23,14 @@ public final class TidewaterSinkTask extends SinkTask {
     @Override
     public void start(Map<String, String> given) {
         var settings = new SinkSettings(given);
-        var host = new ConnectInternals(context);
-        if (host.commitsByItself()) {
+        if (settings.isSetTo("consumer.override.enable.auto.commit", "true")) {
             throw new ConnectException("with enable.auto.commit, the consumer commits records before they are stored."
                     + " Set consumer.override.enable.auto.commit to false in the connector");
         }
         // Connect does not restart a failed task, so one that starts during an outage waits for its end.
         Tidewater client = settings.client().connectTimeout(null).build();
         try {
-            sink = new Sink(settings, context, host, client, new Brokers(settings), System::nanoTime);
+            sink = new Sink(settings, context, FetchedIds.in(context), client, new Brokers(settings), System::nanoTime);
         } catch (RuntimeException e) {
             client.close();
             throw e;

@@ -1,6 +1,8 @@
 package io.tidewater.kafka;
 
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -29,11 +31,24 @@ final class Waits {
 
     /** Is empty if the answer is yet to come, or the question must be asked again. */
     static <T> Optional<T> answerIfAny(Future<T> question) {
+        return question.isDone() ? awaitIfComing(question) : Optional.empty();
+    }
+
+    /** The same after a wait. */
+    static <T> Optional<T> awaitIfComing(Future<T> question) {
         try {
-            return question.isDone() ? Optional.of(await(question, "Kafka")) : Optional.empty();
+            return Optional.of(await(question, "Kafka"));
         } catch (RetriableException e) {
             return Optional.empty();
         }
+    }
+
+    /** The answers that come within a second. */
+    static <K, T> Map<K, T> briefAnswers(Map<K, CompletableFuture<T>> questions) {
+        awaitBriefly(questions.values());
+        var answers = new HashMap<K, T>();
+        questions.forEach((key, question) -> answerIfAny(question).ifPresent(answer -> answers.put(key, answer)));
+        return answers;
     }
 
     /** After a {@link RetriableException} the work goes on, and Connect brings the same records to wait for it again. */

@@ -71,7 +71,7 @@ final class Witness implements AutoCloseable {
         try {
             readUpTo(partition, range, to);
         } catch (InvalidOffsetException gone) {
-            throw new BrokenRun.Undecided(from);
+            throw BrokenRun.undecided(from);
         } catch (RetriableException slow) {
             LOG.debug("The brokers are slow to give {}", partition, slow);
         } catch (AuthorizationException e) {

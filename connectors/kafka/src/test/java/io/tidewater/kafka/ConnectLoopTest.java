@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.runtime.SteppedTask;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
@@ -53,7 +52,6 @@ class ConnectLoopTest {
     private List<Runnable> backups = List.of();
     private String newTopicName;
     private String offsetReset = "earliest";
-    private boolean transformIsBroken;
     private long written;
     private long nanos;
 
@@ -107,24 +105,6 @@ class ConnectLoopTest {
         assertThat(brokers.topics.getFirst().committed).isNotPositive();
         restart(0);
         catchUp(workers.getFirst());
-        assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
-    }
-
-    @Test
-    void aResetStoresWhatATransformRefusedBeforeAndAfterRestarts() {
-        transformIsBroken = true;
-        for (int round = 0; round < 4; round++) {
-            List.of("common", "rare", "filtered", "common", "common").forEach(kind -> write(() -> kind));
-            catchUp(workers.getFirst());
-            restart(0);
-        }
-        transformIsBroken = false;
-        assertThat(storedIds()).hasSizeLessThan(wantedIds().size());
-
-        brokers.topics.forEach(FakeTopic::resetOffset);
-        restart(0);
-        catchUp(workers.getFirst());
-
         assertThat(storedIds()).containsExactlyInAnyOrderElementsOf(wantedIds());
     }
 
@@ -272,8 +252,8 @@ class ConnectLoopTest {
             act(random.nextInt(8) / 7, restores);
         }
         brokers.silent = false;
-        // A table's loss comes to light with its next record.
-        KINDS.forEach(kind -> write(() -> kind));
+        // Only the filter sees this record, so a table's loss must come to light unasked.
+        write(() -> "filtered");
         restart(0);
         catchUp(workers.getFirst());
 
@@ -359,9 +339,6 @@ class ConnectLoopTest {
         if (((Map<?, ?>) record.value()).get("kind").equals("filtered")) {
             return null;
         }
-        if (transformIsBroken && record.kafkaOffset() % 3 == 1) {
-            throw new DataException("cannot cast");
-        }
         String topic = Objects.requireNonNullElse(newTopicName, record.topic());
         return record.newRecord(topic, record.kafkaPartition(), null, null, null, record.value(), record.timestamp());
     }
@@ -399,7 +376,7 @@ class ConnectLoopTest {
             sink = new Sink(
                     settings,
                     context,
-                    new ConnectInternals(context),
+                    FetchedIds.in(context),
                     settings.client().connectTimeout(null).build(),
                     brokers,
                     () -> nanos);

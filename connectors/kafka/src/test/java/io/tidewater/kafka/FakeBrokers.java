@@ -58,6 +58,11 @@ final class FakeBrokers implements Topics {
         return answers;
     }
 
+    @Override
+    public Map<TopicPartition, CompletableFuture<Long>> fetchEnds(Collection<TopicPartition> partitions) {
+        return ask(topic -> topic.fetchEnds(partitions));
+    }
+
     private <K, V> Map<K, V> ask(Function<FakeTopic, Map<K, V>> question) {
         if (silent) {
             throw new RetriableException("no answer");

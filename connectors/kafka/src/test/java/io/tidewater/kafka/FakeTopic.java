@@ -49,7 +49,7 @@ final class FakeTopic implements Topics {
     /** By the converter or a transform. */
     final Set<Long> refused = new HashSet<>();
 
-    boolean hidesConverter;
+    boolean hasId = true;
     long openTransaction = Long.MAX_VALUE;
     int leaderEpoch;
     private int incarnation = 1;
@@ -98,11 +98,11 @@ final class FakeTopic implements Topics {
         start = 0;
         end = 0;
         leaderEpoch = 0;
-        resetOffset();
+        forgetCommit();
     }
 
     Uuid id() {
-        return new Uuid(7, incarnation);
+        return hasId ? new Uuid(7, incarnation) : Uuid.ZERO_UUID;
     }
 
     void expireBefore(long offset) {
@@ -117,14 +117,14 @@ final class FakeTopic implements Topics {
         leaderEpoch++;
     }
 
-    /** As an operator does. */
-    void setOffset(long offset) {
+    /** Changes only what Kafka has, without the metadata that the sink writes. */
+    void commit(long offset) {
         committed = offset;
         note = "";
     }
 
-    void resetOffset() {
-        setOffset(-1);
+    void forgetCommit() {
+        commit(-1);
     }
 
     @Override
@@ -151,15 +151,23 @@ final class FakeTopic implements Topics {
 
     @Override
     public Map<TopicPartition, CompletableFuture<Long>> fetchEarliest(Collection<TopicPartition> partitions) {
-        return Map.of(
-                partition,
-                leaderless
-                        ? CompletableFuture.failedFuture(new RetriableException("no leader"))
-                        : CompletableFuture.completedFuture(start));
+        return answer(partitions, start);
+    }
+
+    @Override
+    public Map<TopicPartition, CompletableFuture<Long>> fetchEnds(Collection<TopicPartition> partitions) {
+        return answer(partitions, end);
+    }
+
+    private Map<TopicPartition, CompletableFuture<Long>> answer(Collection<TopicPartition> asked, long offset) {
+        CompletableFuture<Long> answer = leaderless
+                ? CompletableFuture.failedFuture(new RetriableException("no leader"))
+                : CompletableFuture.completedFuture(offset);
+        return asked.contains(partition) ? Map.of(partition, answer) : Map.of();
     }
 
     @Override
     public Map<String, Uuid> fetchIds(Set<String> topics) {
-        return known ? Map.of(partition.topic(), new Uuid(7, outdated ? incarnation - 1 : incarnation)) : Map.of();
+        return known ? Map.of(partition.topic(), outdated ? new Uuid(7, incarnation - 1) : id()) : Map.of();
     }
 }

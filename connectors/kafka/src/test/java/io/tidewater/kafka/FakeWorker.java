@@ -6,26 +6,25 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** Drives a sink as Connect does, but one step at a time. */
-final class FakeWorker implements SinkTaskContext, Host {
+final class FakeWorker implements SinkTaskContext {
     final List<String> deadLetters = new ArrayList<>();
     final List<Long> rewinds = new ArrayList<>();
+    final Long firstSeek;
     CompletableFuture<Void> deadLetterWrite = CompletableFuture.completedFuture(null);
+    long nanos;
 
     private final FakeTopic topic;
     private final boolean hasDeadLetters;
     private final boolean latest;
     private final Sink sink;
-    private ObjLongConsumer<TopicPartition> refusals;
     private long position;
     private Long rewind;
     private boolean commitRequested;
@@ -37,9 +36,20 @@ final class FakeWorker implements SinkTaskContext, Host {
         position = latest && topic.committed < 0 ? topic.end : Math.max(topic.start, topic.committed);
         var settings = new SinkSettings(given);
         sink = new Sink(
-                settings, this, this, settings.client().connectTimeout(null).build(), topic, System::nanoTime);
+                settings,
+                this,
+                _ -> Optional.of(topic.id()),
+                settings.client().connectTimeout(null).build(),
+                topic,
+                () -> nanos);
         sink.assign(assignment());
-        pollBefore(0);
+        try {
+            pollBefore(0);
+        } catch (RuntimeException stopped) {
+            kill();
+            throw stopped;
+        }
+        firstSeek = rewind;
         rewinds.clear();
     }
 
@@ -54,19 +64,14 @@ final class FakeWorker implements SinkTaskContext, Host {
         List<SinkRecord> records = List.copyOf(
                 topic.records.subMap(position, Math.max(position, end)).values());
         long last = records.isEmpty() ? position - 1 : records.getLast().kafkaOffset();
-        records = records.stream().filter(this::isConverted).toList();
+        records = records.stream()
+                .filter(record -> !topic.refused.contains(record.kafkaOffset()))
+                .toList();
         while (!takes(records)) {
             Thread.onSpinWait();
         }
         position = last + 1;
         return this;
-    }
-
-    private boolean isConverted(SinkRecord record) {
-        if (topic.refused.contains(record.kafkaOffset())) {
-            refusals.accept(topic.partition, record.kafkaOffset());
-        }
-        return !topic.refused.contains(record.kafkaOffset());
     }
 
     private boolean takes(List<SinkRecord> records) {
@@ -104,26 +109,6 @@ final class FakeWorker implements SinkTaskContext, Host {
 
     void kill() {
         sink.close();
-    }
-
-    @Override
-    public Optional<Uuid> fetchedId(String name) {
-        return Optional.of(topic.id());
-    }
-
-    @Override
-    public boolean maySkipAhead() {
-        return latest;
-    }
-
-    @Override
-    public Optional<Conversion> makeConverterExact(boolean wantsDefaults) {
-        return topic.hidesConverter ? Optional.empty() : Optional.of(new Conversion(null, true));
-    }
-
-    @Override
-    public void onRefusal(ObjLongConsumer<TopicPartition> listener) {
-        refusals = listener;
     }
 
     @Override

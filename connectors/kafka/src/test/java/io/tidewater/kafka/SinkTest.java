@@ -3,27 +3,18 @@ package io.tidewater.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.schema.Type;
-import io.tidewater.api.table.TableName;
-import io.tidewater.client.Tidewater;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
@@ -32,152 +23,17 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.json.JsonConverter;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
+import org.apache.kafka.connect.storage.Converter;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** The sink over a real node, with Connect's part played step by step. Rows are sent only at a commit, so no race is left to chance. */
-@Timeout(300)
-class SinkTest {
-    private static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name=bad";
+/** How records become rows, columns and dead letters. */
+class SinkTest extends SinkScenarios {
+    private static final String KAFKAS_CONVERTER = "value.converter=" + JsonConverter.class.getName();
 
-    private static TestNode node;
-    private static Tidewater client;
-    private static int namespaces;
-
-    private final String namespace = "n" + namespaces++;
-    private final String table = namespace + ".clicks";
-    private final String byKind = "tidewater.table=" + namespace + ".${value.kind}";
-    private final FakeTopic topic = new FakeTopic("clicks");
-    private final List<FakeWorker> workers = new ArrayList<>();
-
-    @BeforeAll
-    static void startNode(@TempDir Path dir) throws IOException {
-        node = TestNode.start(dir);
-        client = node.client();
-    }
-
-    @AfterAll
-    static void stopNode() throws IOException {
-        node.close();
-    }
-
-    @AfterEach
-    void killWorkers() {
-        workers.forEach(FakeWorker::kill);
-    }
-
-    @Test
-    void recordsThatAreReadAgainAreStoredOnceThoughCompactionHasLeftGaps() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        topic.write(null);
-        topic.writeIds(5, 8);
-        topic.records.keySet().removeAll(List.of(1L, 4L, 6L));
-        topic.resetOffset();
-
-        worker().catchUp();
-
-        assertThat(ids(table)).containsExactly(0L, 1L, 2L, 3L, 4L, 6L, 7L);
-    }
-
-    @Test
-    void aZombieStoresNothingThatItHeldAndCommitsNoOffsetForIt() {
-        topic.writeIds(0, 3);
-        FakeWorker zombie = worker().poll();
-        topic.writeIds(3, 5);
-        worker().catchUp();
-
-        zombie.commit();
-
-        assertThat(topic.committed).isZero();
-        assertThat(ids(table)).isEqualTo(upTo(5));
-    }
-
-    @Test
-    void aTaskThatAZombieHasFencedReadsAgainFromWhatItHadStored() {
-        FakeWorker zombie = worker();
-        topic.writeIds(0, 2);
-        FakeWorker owner = worker().catchUp();
-        topic.writeIds(2, 8);
-        owner.poll();
-        zombie.pollBefore(5).commit();
-
-        owner.commit().poll().commit();
-        assertThat(topic.committed).as("before Connect has gone back").isEqualTo(2);
-        owner.catchUp();
-
-        assertThat(owner.rewinds).as("the last stored record").containsExactly(1L);
-        assertThat(ids(table)).isEqualTo(upTo(8));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3, true", "5, true", "9, true", "3, false", "9, false"})
-    void aTopicThatIsMadeAgainIsStoredWhole(int length, boolean whileRunning) {
-        topic.writeIds(0, 5);
-        FakeWorker first = worker().catchUp();
-        topic.makeAgain();
-        topic.writeIds(5, 5L + length);
-
-        (whileRunning ? first : worker()).catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(5 + length));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anOffsetOfAnEarlierTopicCountsOnlyIfAMirrorBroughtIt(boolean mirrored) {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        String note = topic.note;
-        topic.makeAgain();
-        topic.cluster = mirrored ? "second" : topic.cluster;
-        topic.writeIds(mirrored ? 0 : 5, 12);
-        topic.committed = 5;
-        topic.note = note;
-
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(12));
-    }
-
-    @Test
-    void aNewTopicIsStoredOnceThoughABrokerStillGivesTheOldId() {
-        topic.writeIds(0, 2);
-        FakeWorker worker = worker().catchUp();
-        topic.makeAgain();
-        topic.writeIds(2, 6);
-
-        topic.outdated = true;
-        worker.poll().commit().poll().poll().commit();
-        topic.outdated = false;
-        worker.catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(6));
-    }
-
-    @Test
-    void aResetStoresADeadLetterThatNowFits() {
-        client.createTable(table, "id long");
-        topic.write(Map.of("id", 0, "url", "/"));
-        topic.writeIds(1, 2);
-        worker(DEAD_LETTERS).catchUp();
-        client.addColumn(table, "url", Type.STRING);
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(2));
-    }
+    private Converter converter = new ExactJsonConverter();
 
     @Test
     void anIntegerThatOverflowsItsRecordsOwnSchemaIsNotStoredAsAnother() {
@@ -192,287 +48,6 @@ class SinkTest {
         worker(DEAD_LETTERS).catchUp();
 
         assertThat(ids(table)).doesNotContain(1L);
-    }
-
-    @Test
-    void brokersThatLackTheTopicFailTheTask() {
-        topic.known = false;
-        topic.writeIds(0, 1);
-
-        assertThatThrownBy(worker()::catchUp).hasMessageContaining("have no topic clicks");
-    }
-
-    @Test
-    void aDroppedTableFailsTheTaskAndIsFilledAgainAfterAReset() {
-        topic.writeIds(0, 2);
-        FakeWorker first = worker().catchUp();
-        client.dropTable(table);
-        topic.writeIds(2, 3);
-        assertThatThrownBy(first::catchUp).hasMessageContaining(table);
-        assertThat(topic.committed).isEqualTo(2);
-        assertThatThrownBy(worker("tidewater.create=false")::catchUp)
-                .hasMessageContaining("set tidewater.create to true");
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(3));
-    }
-
-    @Test
-    void aRestoredTableIsFilledFromItsCursor() {
-        loseFromTwoToFive();
-
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(6));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"release 0.3", "compaction"})
-    void aLossThatIsInDoubtStopsEveryTaskUntilAReset(String why) {
-        loseFromTwoToFive();
-        topic.compacted = why.equals("compaction");
-        topic.note = topic.compacted ? topic.note : topic.note.split(" ", -1)[0];
-        assertThatEveryTaskStops(why);
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(6));
-    }
-
-    private void assertThatEveryTaskStops(String why, String... settings) {
-        for (int attempt = 0; attempt < 2; attempt++) {
-            FakeWorker worker = worker(settings);
-            assertThatThrownBy(worker::catchUp).hasMessageContaining(why);
-            worker.commit();
-        }
-    }
-
-    @Test
-    void aConnectorThatStartsAtTheEndStopsAtATopicThatWasMadeAgainWhileItWasAway() {
-        String latest = "consumer.override.auto.offset.reset=latest";
-        topic.writeIds(0, 2);
-        worker().catchUp();
-        topic.makeAgain();
-        topic.writeIds(2, 4);
-        worker(latest).catchUp();
-        topic.writeIds(4, 5);
-        assertThatEveryTaskStops("an earlier topic", latest);
-
-        topic.setOffset(0);
-        worker(latest).catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(5));
-    }
-
-    @Test
-    void aConnectorThatStartsAtTheEndSkipsNothingOfARemadeTopicThatFeedsAnotherTable() {
-        String latest = "consumer.override.auto.offset.reset=latest";
-        FakeWorker first = worker(byKind, latest);
-        topic.write(Map.of("id", -1, "kind", "earlier"));
-        first.catchUp();
-        assertThat(ids(namespace + ".earlier")).containsExactly(-1L);
-        topic.makeAgain();
-        topic.write(Map.of("id", 0, "kind", "clicks"));
-        FakeWorker second = worker(byKind, latest);
-        topic.write(Map.of("id", 1, "kind", "clicks"));
-
-        assertThatThrownBy(second::catchUp).hasMessageContainingAll(namespace + ".earlier", "an earlier topic");
-
-        topic.setOffset(0);
-        worker(byKind, latest).catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(2));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"a record", "a refused record", "nothing", "a restart"})
-    void aConsumerThatRetentionOvertakesSkipsNothingThatKafkaStillHas(String then) {
-        String latest = "consumer.override.auto.offset.reset=latest";
-        FakeWorker worker = worker(latest);
-        topic.writeIds(0, 2);
-        worker.poll().poll();
-        topic.writeIds(2, 6);
-        if (then.equals("a restart")) {
-            worker.commit();
-        }
-        topic.expireBefore(4);
-        worker = (then.equals("a restart") ? worker(latest) : worker).poll();
-        if (then.endsWith("record")) {
-            topic.writeIds(6, 7);
-        }
-        if (then.contains("refused")) {
-            topic.refused.add(6L);
-        }
-
-        worker.catchUp();
-
-        assertThat(ids(table)).startsWith(0L, 1L, 4L, 5L).hasSize(then.equals("a record") ? 5 : 4);
-    }
-
-    @Test
-    void refillingOneTableUndoesNoSkipInAnother() {
-        List.of("clicks", "busy").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
-        worker(byKind).catchUp();
-        Runnable restore = node.backUp(namespace + ".busy");
-        topic.write(Map.of("id", 2, "kind", "clicks"));
-        topic.write("text");
-        topic.setOffset(4);
-        topic.write(Map.of("id", 4, "kind", "busy"));
-        worker(byKind).catchUp();
-        restore.run();
-        List.of("busy", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
-
-        worker(byKind).catchUp();
-
-        assertThat(ids(namespace + ".busy")).containsExactly(1L, 4L, 5L);
-        assertThat(ids(table)).containsExactly(0L, 6L);
-    }
-
-    /** Records are refused by a table or for want of one, while an operator moves the offset both ways. */
-    @ParameterizedTest
-    @MethodSource("io.tidewater.kafka.ConnectLoopTest#seeds")
-    void aResetStoresOnceWhateverWasRefusedOrSkipped(int seed) {
-        var random = new SplittableRandom(seed);
-        client.createTable(table, "id long, kind string");
-        client.createTable(namespace + ".b", "id long, kind string, url string");
-        List<String> kinds = List.of("clicks", "b", "late");
-        var wanted = new HashMap<String, List<Long>>();
-        for (int round = 0; round < 20; round++) {
-            for (int n = 0; n < 8; n++) {
-                String kind = kinds.get(random.nextInt(7) / 3);
-                wanted.computeIfAbsent(kind, _ -> new ArrayList<>()).add(topic.end);
-                topic.write(
-                        random.nextInt(3) == 0
-                                ? Map.of("id", topic.end, "kind", kind, "url", "/")
-                                : Map.of("id", topic.end, "kind", kind));
-            }
-            switch (round) {
-                case 8 -> client.createTable(namespace + ".late", "id long, kind string, url string");
-                case 14 -> client.addColumn(table, "url", Type.STRING);
-                default -> topic.electLeaderWith(topic.end);
-            }
-            if (random.nextBoolean()) {
-                topic.setOffset(random.nextLong(topic.end + 1));
-            }
-            worker(byKind, DEAD_LETTERS, "tidewater.create=false")
-                    .pollBefore(random.nextLong(topic.end))
-                    .pollBefore(random.nextLong(2 * topic.end))
-                    .commit();
-        }
-
-        for (int reset = 0; reset < 2; reset++) {
-            topic.resetOffset();
-            worker(byKind).catchUp();
-            wanted.forEach(
-                    (kind, ids) -> assertThat(ids(namespace + "." + kind)).isEqualTo(ids));
-        }
-    }
-
-    /** Whatever the table has once had is there again when a task runs on after a restore. The next test has the exception. */
-    @ParameterizedTest
-    @MethodSource("io.tidewater.kafka.ConnectLoopTest#seeds")
-    void aRestoreAmongResetsLosesNoRowInSilence(int seed) {
-        var random = new SplittableRandom(seed);
-        topic.writeIds(0, 1);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        for (int round = 0; round < 25; round++) {
-            topic.refused.removeIf(_ -> random.nextInt(3) == 0);
-            topic.refused.add(topic.end + random.nextInt(3));
-            topic.writeIds(topic.end, topic.end + 4);
-            if (random.nextInt(3) == 0) {
-                topic.setOffset(random.nextLong(topic.committed + 1));
-            }
-            worker().pollBefore(random.nextLong(2 * topic.end)).commit();
-            if (random.nextInt(3) == 0) {
-                restore = node.backUp(table);
-            } else if (random.nextBoolean() && topic.note.contains(Ledger.keyOf(table))) {
-                var had = new ArrayList<>(ids(table));
-                restore.run();
-                topic.writeIds(topic.end, topic.end + 1);
-                Throwable stop = catchThrowable(worker()::catchUp);
-                if (stop != null) {
-                    assertThat(stop).hasMessageContaining("Reset the connector's offsets");
-                    topic.resetOffset();
-                    worker().catchUp();
-                }
-                had.removeAll(topic.refused);
-                assertThat(ids(table)).doesNotHaveDuplicates().containsAll(had);
-            }
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "N615: nothing says which came first", withExceptions = MultipleFailuresError.class)
-    void anOffsetThatWasSetBeforeARestoreAcceptsNoLoss() {
-        topic.writeIds(0, 1);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.writeIds(1, 2);
-        worker().catchUp();
-        topic.setOffset(2);
-        restore.run();
-        topic.writeIds(2, 3);
-
-        assertSoftly(
-                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2, 0", "3, 0", "3, 3"})
-    void aRestoreAfterATaskHasRunFromASetOffsetStopsEveryTaskUntilItIsSetAgain(int set, int answer) {
-        topic.writeIds(0, 1);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.writeIds(1, 2);
-        worker().catchUp();
-        topic.writeIds(2, set);
-        topic.setOffset(set);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(set, 4);
-        assertThatEveryTaskStops("set this one to " + set);
-
-        topic.setOffset(answer);
-        worker().pollBefore(0).commit();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(answer == 0 ? upTo(4) : List.of(0L, 3L));
-    }
-
-    @Test
-    void aGapWhoseOffsetAnUncleanElectionReusesDoublesNothing() {
-        topic.writeIds(0, 1);
-        topic.write("text");
-        topic.writeIds(1, 2);
-        worker(DEAD_LETTERS).catchUp();
-        topic.electLeaderWith(1);
-        topic.writeIds(2, 5);
-        worker().catchUp();
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(5));
-    }
-
-    @Test
-    @ExpectedToFail(value = "a cursor has room for 200 gaps", withExceptions = MultipleFailuresError.class)
-    void aResetStoresDeadLettersFromAnyNumberOfPlaces() {
-        client.createTable(table, "id long");
-        upTo(2 * Gaps.MOST + 2)
-                .forEach(id -> topic.write(id % 2 == 0 ? Map.of("id", id, "url", "/") : Map.of("id", id)));
-        worker(DEAD_LETTERS).catchUp();
-        client.addColumn(table, "url", Type.STRING);
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).doesNotHaveDuplicates().hasSizeGreaterThan(2 * Gaps.MOST);
-        assertSoftly(fault -> fault.assertThat(ids(table)).contains(0L));
     }
 
     @ParameterizedTest
@@ -500,6 +75,8 @@ class SinkTest {
             'type': 'bytes', 'optional': true                | ''         | 1
             'type': 'map', 'keys': {'type': 'int8'}, 'values': {'type': 'int8'} | [[1, 1], [2, 1]] | [[1, 1], [1, 2]]
             'type': 'map', 'keys': {'type': 'float'}, 'values': {'type': 'int8'} | [[0.1, 1], [0.2, 2]] | [[0.1, 1], [0.10000000001, 2]]
+            'type': 'map', 'keys': {'type': 'bytes', 'name': 'org.apache.kafka.connect.data.Decimal', 'parameters': {'scale': '1'}}, 'values': {'type': 'int8'} | [[1.5, 1], ['EA==', 2]] | [[1.5, 1], ['Dw==', 2]]
+            'type': 'map', 'keys': {'type': 'bytes', 'name': 'org.apache.kafka.connect.data.Decimal', 'parameters': {'scale': '1'}}, 'values': {'type': 'int8'} | [['Dw==', 1]] | [['Dw==', 1], ['AA8=', 2]]
             'type': 'struct', 'fields': [{'field': 'a', 'type': 'int8'}] | {'a': 1, 'b': null} | {'a': 1, 'b': 2}
             'type': 'int32'                                  | 007        | 03000000000
             'type': 'boolean'                                | true       | 1
@@ -587,344 +164,99 @@ class SinkTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aRestoreThatReopensAGapStopsEveryTaskUntilAReset(int storedBeforeRestore) {
-        client.createTable(table, "id long");
-        topic.write(Map.of("id", 0, "url", "/"));
-        topic.writeIds(1, 2);
-        worker(DEAD_LETTERS).catchUp();
-        client.addColumn(table, "url", Type.STRING);
-        Runnable restore = node.backUp(table);
-        topic.resetOffset();
-        topic.writeIds(2, storedBeforeRestore);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(storedBeforeRestore, 4);
-        assertThatEveryTaskStops("has gaps");
+    @ValueSource(strings = {"null", "-0.0"})
+    void aValueThatKafkasConverterChangesStopsTheTaskThoughErrorsAreTolerated(String value) {
+        converter = new JsonConverter();
+        String field = "{'field': 'a', 'type': 'double', 'optional': true, 'default': 7}";
+        List.of("'id': 0, 'a': 7", "'id': 1").forEach(payload -> writeDeclared(field, payload));
+        worker(KAFKAS_CONVERTER, "transforms=some").catchUp();
+        writeDeclared(field, "'id': 2, 'a': " + value);
 
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(4));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void aRestoreThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince(int answer) {
-        topic.writeIds(0, 2);
-        topic.setOffset(1);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.resetOffset();
-        worker().catchUp();
-        topic.setOffset(2);
-        restore.run();
-        topic.writeIds(2, 3);
-        assertThatEveryTaskStops("has gaps");
-
-        topic.setOffset(answer);
-        worker().catchUp();
-        topic.writeIds(3, 4);
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(4).subList(answer == 0 ? 0 : 1, 4));
-    }
-
-    @Test
-    void anAcceptedLossThatReopensAGapStopsTheTaskThoughTheOffsetWasSetSince() {
-        topic.writeIds(0, 2);
-        topic.setOffset(1);
-        worker().catchUp();
-        var stream = client.listStreams(table).getFirst();
-        String home = Ledger.keyOf(client.describeTable(table).id() + " " + stream.era());
-        String ofAnEarlierEra = Ledger.keyOf(client.describeTable(table).id() + " " + (stream.era() - 1));
-        client.await(node.open(table, stream.name()).saveCursor(stream.cursor().replace(home, ofAnEarlierEra)));
-        topic.setOffset(2);
-        topic.writeIds(2, 3);
-
-        assertThatEveryTaskStops("has gaps");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"nothing", "a reset", "a reset that is cut short"})
-    void gapsThatNothingHasFilledStopNoTaskAfterARestore(String then) {
-        topic.writeIds(0, 3);
-        topic.refused.add(1L);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.writeIds(3, 4);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(4, 5);
-        if (then.startsWith("a reset")) {
-            topic.resetOffset();
+        for (String named : List.of(KAFKAS_CONVERTER, "value.converter=")) {
+            assertThatThrownBy(worker(named, DEAD_LETTERS)::catchUp)
+                    .hasMessageContainingAll("offset 2", ExactJsonConverter.class.getName());
         }
-        if (then.endsWith("short")) {
-            worker().pollBefore(1).commit();
-        }
-
-        worker().catchUp();
-
-        assertThat(ids(table)).containsExactly(0L, 2L, 3L, 4L);
+        assertThat(ids(table)).isEqualTo(upTo(2));
     }
 
     @Test
-    void aTaskThatStartsAtTheEndSaysHowToFillGapsAndTakesNoResetForThat() {
-        String latest = "consumer.override.auto.offset.reset=latest";
-        topic.writeIds(0, 1);
-        FakeWorker first = worker(latest);
-        topic.writeIds(1, 2);
-        first.catchUp();
-        Runnable restore = node.backUp(table);
-        topic.setOffset(0);
-        worker(latest).catchUp();
-        restore.run();
-        for (long id = 2; id < 4; id++) {
-            topic.resetOffset();
-            FakeWorker next = worker(latest);
-            topic.writeIds(id, id + 1);
-            assertThatThrownBy(next::catchUp).hasMessageContaining("offsets to 0");
-        }
+    void aNullThatKafkasConverterHasKeptIsStored() {
+        topic.write(
+                new Struct(withDefault()).put("id", 0L),
+                envelopeOf("{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}", "'id': 0, 'a': null"));
 
-        topic.setOffset(0);
-        worker(latest).catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(4));
-    }
-
-    @Test
-    void aResetDoublesNothingOnAMirrorWhoseOffsetsWereSetByHand() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        topic.makeAgain();
-        topic.cluster = "second";
-        topic.writeIds(0, 8);
-        topic.setOffset(5);
-        worker().catchUp();
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(8));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5})
-    void aResetOnAMirrorThatHasHadNoNewRecordStopsEveryTaskUntilTheOffsetIsSet(int answer) {
-        moveToAMirrorAndReset();
-        assertThatEveryTaskStops("as on a mirror");
-
-        topic.setOffset(answer);
-        worker().pollBefore(0).commit();
-        topic.write(Map.of("id", 5, "kind", "clicks"));
-        worker().catchUp();
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).containsAll(upTo(6)).hasSize(answer == 0 ? 11 : 6);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N693: the sink does not know the table yet", withExceptions = MultipleFailuresError.class)
-    void aResetOnAMirrorDoublesNothingInAQuietTableThatAFieldNames() {
-        moveToAMirrorAndReset(byKind);
-
-        var _ = catchThrowable(worker(byKind)::catchUp);
-
-        List<Long> ids = ids(table);
-        assertThat(ids).containsAll(upTo(5));
-        assertSoftly(fault -> fault.assertThat(ids).doesNotHaveDuplicates());
-    }
-
-    @Test
-    void aRestoreToBeforeAMoveToAMirrorStopsEveryTaskThroughAResetUntilTheOffsetIsSet() {
-        restoreToBeforeAMoveToAMirror();
-        assertThatEveryTaskStops("as on a mirror");
-        topic.resetOffset();
-        assertThatEveryTaskStops("Set its offset to 5");
-
-        topic.setOffset(5);
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(7));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "N873: nothing is left that knows of the move",
-            withExceptions = MultipleFailuresError.class)
-    void aResetStraightAfterARestoreToBeforeAMoveToAMirrorDoublesNothing() {
-        restoreToBeforeAMoveToAMirror();
-
-        assertThatAResetDoublesNothing();
-    }
-
-    private void restoreToBeforeAMoveToAMirror() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.makeAgain();
-        topic.cluster = "second";
-        topic.writeIds(0, 6);
-        topic.setOffset(5);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(6, 7);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5})
-    void aResetOnAMirrorThatRenamesTheTopicStopsEveryTaskUntilTheOffsetIsSet(int answer) {
-        moveToAMirrorThatRenamesTheTopic();
-        worker().catchUp();
-        topic.resetOffset();
-        assertThatEveryTaskStops("as on a mirror");
-
-        topic.setOffset(answer);
-        topic.writeIds(5, 6);
-        worker().catchUp();
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).containsAll(upTo(6)).hasSize(answer == 0 ? 11 : 6);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N875: the move passes for a skip", withExceptions = MultipleFailuresError.class)
-    void aResetDoublesNothingOnAMirrorThatRenamesTheTopicAndHasItsOffsetSetByHand() {
-        moveToAMirrorThatRenamesTheTopic();
-        topic.setOffset(5);
-        worker().catchUp();
-
-        assertThatAResetDoublesNothing();
-    }
-
-    private void moveToAMirrorThatRenamesTheTopic() {
-        var original = new FakeTopic("original");
-        original.writeIds(0, 5);
-        workers.add(new FakeWorker(original, settings("tidewater.table=" + table)));
-        workers.getLast().catchUp();
-        topic.cluster = "second";
-        topic.writeIds(0, 5);
-        topic.committed = original.committed;
-        topic.note = original.note;
-    }
-
-    @Test
-    @ExpectedToFail(value = "N875: the move passes for a skip", withExceptions = MultipleFailuresError.class)
-    void aResetDoublesNothingAfterAMoveBackFromAMirror() {
-        topic.writeIds(0, 2);
-        worker().catchUp();
-        var mirror = new FakeTopic("clicks");
-        mirror.makeAgain();
-        mirror.cluster = "second";
-        mirror.writeIds(0, 5);
-        mirror.setOffset(2);
-        workers.add(new FakeWorker(mirror, settings()));
-        workers.getLast().catchUp();
-        topic.writeIds(2, 6);
-        topic.setOffset(5);
-        worker().catchUp();
-
-        assertThatAResetDoublesNothing();
-    }
-
-    private void assertThatAResetDoublesNothing() {
-        topic.resetOffset();
-        var _ = catchThrowable(worker()::catchUp);
-
-        List<Long> ids = ids(table);
-        assertThat(ids).containsAll(upTo(5));
-        assertSoftly(fault -> fault.assertThat(ids).doesNotHaveDuplicates());
-    }
-
-    private void moveToAMirrorAndReset(String... settings) {
-        upTo(5).forEach(id -> topic.write(Map.of("id", id, "kind", "clicks")));
-        worker(settings).catchUp();
-        topic.makeAgain();
-        topic.cluster = "second";
-        upTo(5).forEach(id -> topic.write(Map.of("id", id, "kind", "clicks")));
-        topic.setOffset(5);
-        worker(settings).catchUp();
-        topic.resetOffset();
-    }
-
-    @Test
-    void aGapThatAResetCouldNotFillStopsNoTask() {
-        client.createTable(table, "id long");
-        topic.write(Map.of("id", 0, "url", "/"));
-        topic.writeIds(1, 2);
-        worker(DEAD_LETTERS).catchUp();
-        topic.resetOffset();
-        worker(DEAD_LETTERS).catchUp();
-        topic.writeIds(2, 3);
-
-        worker().catchUp();
-
-        assertThat(ids(table)).containsExactly(1L, 2L);
-    }
-
-    @Test
-    void aRestoreToBeforeASkipStopsEveryTaskUntilTheOffsetIsSet() {
-        topic.writeIds(0, 1);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.writeIds(1, 3);
-        topic.setOffset(2);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(3, 4);
-        assertThatEveryTaskStops("set this one to 2");
-
-        topic.setOffset(2);
-        worker().catchUp();
-
-        assertThat(ids(table)).containsExactly(0L, 2L, 3L);
-    }
-
-    @Test
-    void aNullStaysThoughConnectIgnoresTheConnectorsConverterSetting() {
-        writeDeclared("{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}", "'id': 0, 'a': null");
-
-        worker(SinkSettings.REPLACE_NULL + "=false").catchUp();
-
-        assertThat(client.scan(table).readAll().rows().getFirst().get("a")).isNull();
-    }
-
-    @Test
-    void aNullWithADefaultIsRefusedIfTheWorkerHidesItsConverter() {
-        topic.hidesConverter = true;
-        String field = "{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}";
-        List.of("'id': 0, 'a': 7", "'id': 1", "'id': 2, 'a': null").forEach(payload -> writeDeclared(field, payload));
-
-        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
-                .singleElement()
-                .asString()
-                .contains("offset 2", SinkSettings.REPLACE_NULL);
-    }
-
-    @Test
-    void butNotOnceTheConnectorNamesAConverterThatKeepsNulls() {
-        topic.hidesConverter = true;
-        String keepsNulls = SinkSettings.REPLACE_NULL + "=false";
-        writeDeclared("{'field': 'a', 'type': 'int64', 'optional': true, 'default': 7}", "'id': 0, 'a': null");
-
-        assertThatThrownBy(worker(keepsNulls)::catchUp).hasStackTraceContaining("name value.converter");
-        worker(keepsNulls, "value.converter=JsonConverter").catchUp();
+        worker("value.converter=").catchUp();
 
         assertThat(client.scan(table).readAll().row(0).values()).hasToString("[0, null]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | value.converter=Avro
+            true  | value.converter=Avro value.converter.ignore.default.for.nullables=true
+            false | value.converter=     value.converter.ignore.default.for.nullables=true
+            false | value.converter=Avro value.converter.ignore.default.for.nullables=true transforms=some
+            true  | value.converter=Avro tidewater.accept.defaults=true transforms=some
+            """)
+    void anotherConvertersDefaultIsStoredOnlyIfItCannotBeANullOrTheConnectorAcceptsIt(boolean stored, String settings) {
+        Schema schema = SchemaBuilder.struct()
+                .field("id", Schema.INT64_SCHEMA)
+                .field("items", SchemaBuilder.array(withDefault()))
+                .build();
+        for (long id : upTo(2)) {
+            var item = new Struct(withDefault()).put("id", id).put("a", 6 + id);
+            topic.write(new Struct(schema).put("id", id).put("items", List.of(item)), new byte[5]);
+        }
+
+        Throwable stop = catchThrowable(worker((settings + " " + DEAD_LETTERS).split(" +"))::catchUp);
+
+        if (stored) {
+            assertThat(ids(table)).isEqualTo(upTo(2));
+        } else {
+            assertThat(stop)
+                    .hasMessageContainingAll("offset 1", "field a has its default", SinkSettings.ACCEPT_DEFAULTS);
+        }
+    }
+
+    private static Schema withDefault() {
+        return SchemaBuilder.struct()
+                .field("id", Schema.INT64_SCHEMA)
+                .field("a", SchemaBuilder.int64().optional().defaultValue(7L).build())
+                .build();
+    }
+
+    @Test
+    void jsonThatGetsItsSchemaFromTheWorkersSettingsStopsTheTask() {
+        topic.write(new Struct(withDefault()).put("id", 1L), "{\"id\": 1.5}".getBytes(StandardCharsets.UTF_8));
+
+        assertThatThrownBy(worker("value.converter=")::catchUp).hasMessageContaining("Name value.converter");
+    }
+
+    @Test
+    void aMapWhoseDecimalKeysAreEqualIsRefused() {
+        Schema schema = SchemaBuilder.struct()
+                .field("m", SchemaBuilder.map(Decimal.schema(2), Schema.INT64_SCHEMA))
+                .build();
+        topic.write(new Struct(schema).put("m", Map.of(new BigDecimal("1.5"), 1L)));
+        topic.write(new Struct(schema).put("m", Map.of(new BigDecimal("1.5"), 1L, new BigDecimal("1.50"), 2L)));
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
+                .singleElement()
+                .asString()
+                .contains("offset 1");
+    }
+
+    private static byte[] envelopeOf(String fields, String payload) {
+        return "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'}, %s]}, 'payload': {%s}}"
+                .formatted(fields, payload)
+                .replace('\'', '"')
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
     private void writeDeclared(String fields, String payload) {
-        byte[] bytes =
-                "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'}, %s]}, 'payload': {%s}}"
-                        .formatted(fields, payload)
-                        .replace('\'', '"')
-                        .getBytes(StandardCharsets.UTF_8);
-        var converter = new JsonConverter();
+        byte[] bytes = envelopeOf(fields, payload);
         converter.configure(Map.of(), false);
-        var exact = new ExactConverter(converter, null, converter, false, false);
-        topic.write(exact.toConnectData("clicks", bytes).value(), bytes);
+        topic.write(converter.toConnectData("clicks", bytes).value(), bytes);
     }
 
     @Test
@@ -945,320 +277,6 @@ class SinkTest {
                         "[3, 1.5, null, null]");
     }
 
-    @Test
-    void aLossThatKafkaCannotFillStopsEveryTaskUntilAReset() {
-        loseFromTwoToFive();
-        topic.expireBefore(3);
-        for (int attempt = 0; attempt < 2; attempt++) {
-            FakeWorker worker = worker();
-            assertThatThrownBy(worker::poll).hasMessageContainingAll("from offset 2", "begins at 3", "Reset");
-            worker.commit();
-        }
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).containsExactly(0L, 1L, 3L, 4L, 5L);
-    }
-
-    @Test
-    void anOffsetThatAnOperatorHasSetHoldsThroughRestarts() {
-        loseFromTwoToFive();
-        topic.setOffset(5);
-
-        worker().pollBefore(5).commit();
-        worker().catchUp();
-
-        assertThat(ids(table)).containsExactly(0L, 1L, 5L);
-    }
-
-    @Test
-    void aLossThatKafkaCannotFillStopsTheTaskThoughTwoHundredOtherTablesWereWrittenSince() {
-        loseFromTwoToFive();
-        writeTwoHundredOtherTables();
-        topic.expireBefore(3);
-
-        assertThatEveryTaskStops("begins at 3");
-    }
-
-    @Test
-    void aQuietTableAmongHundredsStopsNoTaskAndHidesNoOthersLoss() {
-        List.of("quiet", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
-        worker(byKind).catchUp();
-        Runnable restore = node.backUp(table);
-        topic.write(Map.of("id", 2, "kind", "clicks"));
-        topic.write(null);
-        worker(byKind).catchUp();
-        writeTwoHundredOtherTables();
-        restore.run();
-        topic.expireBefore(4);
-        topic.write(Map.of("id", 4, "kind", "quiet"));
-        worker(byKind).catchUp();
-        topic.write(Map.of("id", 5, "kind", "clicks"));
-
-        assertThatEveryTaskStops("begins at 4", byKind);
-        assertThat(ids(namespace + ".quiet")).containsExactly(0L, 4L);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a commit lists only 200 tables", withExceptions = MultipleFailuresError.class)
-    void aTableThatWasMadeAgainStopsTheTaskThoughTwoHundredOthersWereWrittenSince() {
-        topic.writeIds(0, 2);
-        topic.write(null);
-        worker().catchUp();
-        writeTwoHundredOtherTables();
-        client.dropTable(table);
-        topic.writeIds(2, 3);
-
-        assertSoftly(
-                fault -> fault.assertThat(catchThrowable(worker()::catchUp)).isNotNull());
-    }
-
-    private void writeTwoHundredOtherTables() {
-        // Stands for the other tables' records.
-        var commit = topic.fetchCommits(List.of(topic.partition)).get(topic.partition);
-        var bookmark = Bookmark.of(
-                commit, topic.cluster, topic.fetchIds(Set.of("clicks")).get("clicks"));
-        upTo(200).forEach(n -> bookmark.ledger().put(TableName.parse("other.t" + n), topic.end));
-        topic.note = bookmark.toCommit(topic.cluster, topic.end).metadata();
-    }
-
-    private void loseFromTwoToFive() {
-        topic.writeIds(0, 2);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.writeIds(2, 5);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(5, 6);
-    }
-
-    /** An accepted loss fences the writer and takes its cursor back, in the same table. */
-    @Test
-    void aRunningTaskFollowsACursorThatHasGoneBack() {
-        topic.writeIds(0, 2);
-        FakeWorker worker = worker().catchUp();
-        var stream = client.listStreams(table).getFirst();
-        topic.writeIds(2, 5);
-        worker.catchUp();
-        client.delete(table, "id >= 2");
-        client.await(node.open(table, stream.name()).saveCursor(stream.cursor()));
-        topic.writeIds(5, 6);
-
-        worker.catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(6));
-    }
-
-    @Test
-    void aTableThatWasMadeAgainStopsEveryTaskUntilAReset() {
-        topic.writeIds(0, 2);
-        worker().catchUp();
-        client.dropTable(table);
-        topic.writeIds(2, 3);
-        for (int attempt = 0; attempt < 2; attempt++) {
-            FakeWorker worker = worker();
-            assertThatThrownBy(worker::poll).hasMessageContainingAll(table, "Reset the connector's offsets");
-            worker.commit();
-        }
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(3));
-    }
-
-    @Test
-    void aTableThatIsSeldomWrittenNeedsNoEarlierRecords() {
-        List.of("rare", "clicks", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
-        worker(byKind).catchUp();
-        topic.expireBefore(3);
-        topic.write(Map.of("id", 3, "kind", "rare"));
-
-        assertThat(worker(byKind).catchUp().rewinds).isEmpty();
-        assertThat(ids(namespace + ".rare")).containsExactly(0L, 3L);
-    }
-
-    @Test
-    void aConnectorThatStartsAtTheEndGoesOnFromItsCursorThoughItNeverCommitted() {
-        String latest = "consumer.override.auto.offset.reset=latest";
-        topic.writeIds(-2, 0);
-        FakeWorker first = worker(latest);
-        topic.writeIds(0, 2);
-        first.catchUp();
-        topic.resetOffset();
-        topic.writeIds(2, 4);
-        FakeWorker second = worker(latest);
-        topic.writeIds(4, 5);
-
-        second.catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(5));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void recordsThatReuseOffsetsAfterAnUncleanElectionAreStored(boolean whileRunning) {
-        topic.writeIds(0, 5);
-        FakeWorker first = worker().catchUp();
-        topic.electLeaderWith(2);
-        topic.writeIds(5, 10);
-
-        // A running consumer goes back by itself to where the two logs part.
-        first.offset(topic.partition, 2);
-        (whileRunning ? first : worker()).catchUp();
-        assertThat(ids(table)).isEqualTo(upTo(10));
-
-        topic.resetOffset();
-        worker().catchUp();
-        assertThat(ids(table)).isEqualTo(upTo(10));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2, 1", "2, 3", "2, 6", "0, 1"})
-    void aRestoreToBeforeAnUncleanElectionLosesNoRecordThatReusedAnOffset(int kept, int reusing) {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.electLeaderWith(kept);
-        topic.writeIds(5, 5L + reusing);
-        FakeWorker running = worker();
-        running.offset(topic.partition, kept);
-        running.catchUp();
-        assertThat(ids(table)).isEqualTo(upTo(5 + reusing));
-        restore.run();
-        topic.writeIds(5L + reusing, 6L + reusing);
-
-        worker().poll().pollBefore(1).commit();
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(6 + reusing));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void aKillWhileARestoreToBeforeAnUncleanElectionIsMendedLosesNothing(int polls) {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.electLeaderWith(2);
-        topic.writeIds(5, 7);
-        FakeWorker running = worker();
-        running.offset(topic.partition, 2);
-        running.catchUp();
-        restore.run();
-        topic.writeIds(7, 8);
-        String note = topic.note;
-
-        FakeWorker killed = worker().poll();
-        upTo(polls).forEach(_ -> killed.pollBefore(polls).commit());
-        topic.committed = 4;
-        topic.note = note;
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(8));
-    }
-
-    @Test
-    void aRestoreToBeforeACleanElectionReadsOnlyFromTheLastRecordThatItKept() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        Runnable restore = node.backUp(table);
-        topic.electLeaderWith(topic.end);
-        topic.writeIds(5, 7);
-        worker().catchUp();
-        restore.run();
-        topic.writeIds(7, 8);
-
-        assertThat(worker().catchUp().rewinds).containsExactly(4L);
-        assertThat(ids(table)).isEqualTo(upTo(8));
-    }
-
-    @Test
-    void aRestoreToBeforeACleanElectionDoublesNothingAndUndoesNoSkip() {
-        List.of("clicks", "busy", "busy").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
-        topic.setOffset(2);
-        topic.write(Map.of("id", 3, "kind", "clicks"));
-        worker(byKind).catchUp();
-        Runnable restore = node.backUp(table);
-        topic.electLeaderWith(topic.end);
-        topic.write(Map.of("id", 4, "kind", "busy"));
-        worker(byKind).catchUp();
-        restore.run();
-        topic.write(Map.of("id", 5, "kind", "clicks"));
-
-        worker(byKind).catchUp();
-
-        assertThat(ids(table)).containsExactly(3L, 5L);
-        assertThat(ids(namespace + ".busy")).containsExactly(2L, 4L);
-    }
-
-    @Test
-    void anUncleanElectionIsNoticedThoughAMarkerHasTheLastRecordsOffset() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        topic.electLeaderWith(2);
-        topic.writeIds(5, 7);
-        topic.end++;
-        topic.writeIds(7, 9);
-
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(9));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCleanElectionDoublesNothingThoughTheLastRecordIsGone(boolean expired) {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        topic.electLeaderWith(5);
-        topic.records.remove(4L);
-        topic.expireBefore(expired ? 5 : 0);
-        topic.writeIds(5, 7);
-
-        worker().catchUp();
-
-        assertThat(ids(table)).isEqualTo(upTo(7));
-    }
-
-    @Test
-    void aTableThatWasMadeAgainIsFilledThoughTwoHundredOthersWereWrittenSince() {
-        topic.writeIds(0, 2);
-        topic.write(null);
-        worker().catchUp();
-        writeTwoHundredOtherTables();
-        client.dropTable(table);
-        topic.writeIds(2, 3);
-        var _ = catchThrowable(worker()::catchUp);
-
-        topic.resetOffset();
-        worker().catchUp();
-
-        assertThat(ids(table)).contains(2L);
-        assertThat(ids(table)).isEqualTo(upTo(3));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void recordsThatTheSinkChoosesToReadAgainBringNoDroppedTableBack(boolean afterAnElection) {
-        List.of("rare", "gone", "gone", "clicks").forEach(kind -> topic.write(Map.of("id", topic.end, "kind", kind)));
-        worker(byKind).catchUp();
-        client.dropTable(namespace + ".gone");
-        if (afterAnElection) {
-            topic.electLeaderWith(3);
-        } else {
-            topic.note = topic.note.split(" ", -1)[0];
-        }
-        topic.write(Map.of("id", 4, "kind", "rare"));
-
-        worker(byKind).poll().pollBefore(2).commit();
-        worker(byKind).catchUp();
-
-        assertThat(ids(namespace + ".rare")).containsExactly(0L, 4L);
-        assertThatThrownBy(() -> client.describeTable(namespace + ".gone")).hasMessageContaining("gone");
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFormerNameGoesToTheColumnThatTakesIt(boolean renamed) {
@@ -1274,22 +292,6 @@ class SinkTest {
         assertThat(client.scan(table).readAll().rows())
                 .map(row -> row.get("id") + " " + row.get("price"))
                 .containsExactlyInAnyOrder("0 null", "1 5");
-    }
-
-    @Test
-    void aRecordThatWasSkippedUnderTheLastReleaseStaysOut() {
-        topic.writeIds(0, 1);
-        worker().catchUp();
-        topic.writeIds(1, 3);
-        topic.committed = 2;
-        topic.note = topic.note.split(" ", -1)[0];
-        assertThatEveryTaskStops("set this one to 2");
-
-        topic.setOffset(2);
-        worker().catchUp();
-
-        assertThat(ids(table)).contains(0L, 2L);
-        assertThat(ids(table)).doesNotContain(1L);
     }
 
     @Test
@@ -1335,24 +337,6 @@ class SinkTest {
     }
 
     @Test
-    void aSkippedRecordStaysOutAfterACleanElectionThoughTheLastRecordIsGone() {
-        topic.write(Map.of("id", 0, "kind", "clicks"));
-        worker(byKind).catchUp();
-        topic.write(Map.of("id", 1, "kind", "clicks"));
-        topic.setOffset(2);
-        topic.write(Map.of("id", 2, "kind", "busy"));
-        worker(byKind).catchUp();
-        topic.electLeaderWith(topic.end);
-        topic.records.remove(2L);
-        topic.write(Map.of("id", 3, "kind", "busy"));
-
-        worker(byKind).catchUp();
-
-        assertThat(ids(namespace + ".busy")).containsExactly(2L, 3L);
-        assertThat(ids(table)).isEqualTo(upTo(1));
-    }
-
-    @Test
     void oneStructWithBytesMayComeUnderBothNamesOfARenamedColumn() {
         client.createTable(table, "id long, a struct<hash binary>");
         client.renameColumn(table, "a", "b");
@@ -1361,28 +345,6 @@ class SinkTest {
         worker(DEAD_LETTERS).catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(1));
-    }
-
-    @Test
-    void aCleanElectionHasNothingReadAgain() {
-        topic.writeIds(0, 5);
-        worker().catchUp();
-        topic.electLeaderWith(5);
-        topic.writeIds(5, 7);
-
-        assertThat(worker().catchUp().rewinds).isEmpty();
-        assertThat(ids(table)).isEqualTo(upTo(7));
-    }
-
-    @Test
-    void anEarlierLeadersRecordsBeyondTheCursorStopTheTask() {
-        topic.leaderEpoch = 1;
-        topic.writeIds(0, 2);
-        FakeWorker worker = worker().catchUp();
-        topic.leaderEpoch = 0;
-        topic.writeIds(2, 3);
-
-        assertThatThrownBy(worker::catchUp).hasMessageContaining("two unclean leader elections");
     }
 
     @Test
@@ -1610,7 +572,7 @@ class SinkTest {
     @ValueSource(booleans = {false, true})
     void aStructGivesItsOwnTypes(boolean toATableThatExists) {
         if (toATableThatExists) {
-            client.createTable(table, "n int");
+            client.createTable(table, "n long");
             client.gainColumns(table, true);
         }
         Schema item = SchemaBuilder.struct().field("price", Decimal.schema(2)).build();
@@ -1638,19 +600,19 @@ class SinkTest {
 
         var definition = client.describeTable(table);
         assertThat(definition.schema())
-                .hasToString("n int, at timestamptz, day date, time string, bytes binary,"
-                        + " items list<struct<price decimal(38,2)>>, shares map<string, float>, flag boolean");
+                .hasToString("n long, at timestamptz, day date, time string, bytes binary,"
+                        + " items list<struct<price decimal(38,2)>>, shares map<string, double>, flag boolean");
         assertThat(definition.partitionBy()).hasSize(toATableThatExists ? 0 : 2);
         assertThat(definition.tablets()).isEqualTo(toATableThatExists ? 1 : 2);
         assertThat(client.scan(table).readAll().row(0).values())
                 .containsExactly(
-                        1,
+                        1L,
                         Instant.ofEpochMilli(1_234),
                         LocalDate.of(1969, 12, 31),
                         "01:00:00.001",
                         new byte[] {2, 3},
                         List.of(Map.of("price", new BigDecimal("19.99"))),
-                        Map.of("a", 0.5f),
+                        Map.of("a", 0.5),
                         null);
     }
 
@@ -1667,6 +629,7 @@ class SinkTest {
         "tidewater.create.partition.by, 'a,,b', write COLUMN",
         "tidewater.create.partition.by, 'day(at) bucket(4, n)', write COLUMN",
         "tidewater.create.partition.by, 'day(at), bucket(0, n)', at least 1",
+        "tidewater.progress.table, progress, is not a table name",
         "tidewater.flush.ms, 0, at least 1",
         "tidewater.kafka.bootstrap.servers, no-port, Invalid url"
     })
@@ -1677,46 +640,5 @@ class SinkTest {
                 .filteredOn(each -> each.name().equals(key))
                 .singleElement()
                 .satisfies(each -> assertThat(each.errorMessages().toString()).contains(why));
-    }
-
-    private FakeWorker worker(String... own) {
-        workers.add(new FakeWorker(topic, settings(own)));
-        return workers.getLast();
-    }
-
-    private Map<String, String> settings(String... own) {
-        var settings = new HashMap<>(Map.of(
-                "name",
-                "web",
-                "tidewater.url",
-                node.address(),
-                "tidewater.kafka.bootstrap.servers",
-                "unused",
-                "tidewater.table",
-                namespace + ".${topic}",
-                "tidewater.flush.ms",
-                "1000000000",
-                "tidewater.create",
-                "true"));
-        for (String setting : own) {
-            String[] parts = setting.split("=", 2);
-            settings.put(parts[0], parts[1]);
-            if (setting.equals(DEAD_LETTERS)) {
-                // Without this, Connect fails the task after writing the letter.
-                settings.put("errors.tolerance", "all");
-            }
-        }
-        return settings;
-    }
-
-    private static List<Long> ids(String table) {
-        return client.scan(table).readAll().rows().stream()
-                .map(row -> (Long) row.get("id"))
-                .sorted()
-                .toList();
-    }
-
-    private static List<Long> upTo(int end) {
-        return LongStream.range(0, end).boxed().toList();
     }
 }

@@ -1,52 +1,80 @@
 package io.tidewater.kafka;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.api.rows.BadRowException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.components.Versioned;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.storage.Converter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before the worker's converter of JSON with a schema. That drops the sign of a zero, and it or any transform may replace a
- * null by its field's default. So such a record is spelt anew, with a schema that has no defaults left to put in.
+ * A converter for connectors whose JSON has a schema. It takes the settings of Kafka's {@link JsonConverter}, which does the converting.
  *
- * @param sharedSchema is the one in the converter's settings, if any
- * @param ofEnvelopes is like the converter, but takes each record's own schema
- * @param keepsNulls whether the converter itself gives null for a member that is left out or null, rather than its default
- * @param wantsDefaults whether the connector asks for defaults in place of nulls
+ * <p>Kafka's converter drops the sign of a zero, and it or any transform may replace a null by its field's default. So this one first
+ * spells such a record anew, with a schema that has no defaults left to put in.
  */
-record ExactConverter(
-        Converter converter,
-        @Nullable Object sharedSchema,
-        Converter ofEnvelopes,
-        boolean keepsNulls,
-        boolean wantsDefaults)
-        implements Converter {
-    private static final JsonFactory FACTORY = new JsonFactory();
+public final class ExactJsonConverter implements Converter, Versioned {
+    static final String REPLACE_NULL = "replace.null.with.default";
+    static final String SCHEMA = "schema.content";
+
+    private static final ObjectMapper JSON = new ObjectMapper();
 
     /** The converter goes by way of a decimal, whose zero has no sign. This one rounds to a zero that has. */
     private static final JsonNumber NEGATIVE_ZERO = new JsonNumber("-1e-400", -0.0);
 
+    private final JsonConverter converter = new JsonConverter();
+
+    /** Is like the other, but takes each record's own schema. */
+    private final JsonConverter ofEnvelopes = new JsonConverter();
+
+    private @Nullable Object sharedSchema;
+
+    /** Whether Kafka's converter gives null for a member that is left out or null, rather than its default. */
+    private boolean keepsNulls;
+
+    /** Whether the connector asks for defaults in place of nulls. Kafka's converter puts them in unasked. */
+    private boolean wantsDefaults;
+
+    @Override
+    public void configure(Map<String, ?> settings, boolean isKey) {
+        converter.configure(settings, isKey);
+        var others = new HashMap<>(settings);
+        sharedSchema = OriginalJson.schemaOf(others.remove(SCHEMA));
+        ofEnvelopes.configure(others, isKey);
+        String replacesNulls = String.valueOf(settings.get(REPLACE_NULL)).strip();
+        keepsNulls = replacesNulls.equalsIgnoreCase("false");
+        wantsDefaults = replacesNulls.equalsIgnoreCase("true");
+    }
+
+    @Override
+    public ConfigDef config() {
+        return converter.config();
+    }
+
+    @Override
+    public String version() {
+        return TidewaterSinkConnector.VERSION;
+    }
+
     @Override
     public SchemaAndValue toConnectData(String topic, byte[] bytes) {
         SchemaAndValue plain = converter.toConnectData(topic, bytes);
-        if (plain.value() == null) {
+        if (plain.value() == null || plain.schema() == null) {
             return plain;
         }
-        String text = new String(bytes, StandardCharsets.ISO_8859_1);
-        Map<?, ?> envelope =
-                sharedSchema != null || text.contains("\"default\"") || text.contains("-0") ? envelopeOf(bytes) : null;
+        Map<?, ?> envelope = sharedSchema != null || mayBeNeededBy(bytes) ? envelopeOf(bytes) : null;
         if (envelope == null) {
             return plain;
         }
@@ -62,9 +90,15 @@ record ExactConverter(
         return ofEnvelopes.toConnectData(topic, bytesOf(exact));
     }
 
-    /** Whether the record needs this converter. */
-    static boolean isNeededBy(Map<?, ?> envelope) {
-        var spelling = new Spelling(false, false);
+    /** A quick look at an envelope, which spares most records a second parsing. */
+    static boolean mayBeNeededBy(byte[] bytes) {
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        return text.contains("\"default\"") || text.contains("-0");
+    }
+
+    /** Whether the record has a negative zero or, if nulls count, a null that has a default. */
+    static boolean isNeededBy(Map<?, ?> envelope, boolean countsNulls) {
+        var spelling = new Spelling(false, !countsNulls);
         var unused = spelling.of(envelope.get("schema"), envelope.get("payload"), true);
         return spelling.differs;
     }
@@ -150,39 +184,11 @@ record ExactConverter(
     }
 
     private static byte[] bytesOf(Map<?, ?> envelope) {
-        var bytes = new ByteArrayOutputStream();
-        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
-            write(envelope, json);
+        try {
+            return JSON.writeValueAsBytes(envelope);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return bytes.toByteArray();
-    }
-
-    private static void write(@Nullable Object value, JsonGenerator json) throws IOException {
-        if (value instanceof Map<?, ?> members) {
-            json.writeStartObject();
-            for (var member : members.entrySet()) {
-                json.writeFieldName(String.valueOf(member.getKey()));
-                write(member.getValue(), json);
-            }
-            json.writeEndObject();
-        } else if (value instanceof List<?> elements) {
-            json.writeStartArray();
-            for (Object element : elements) {
-                write(element, json);
-            }
-            json.writeEndArray();
-        } else if (value instanceof JsonNumber) {
-            json.writeNumber(value.toString());
-        } else {
-            json.writeObject(value);
-        }
-    }
-
-    @Override
-    public void configure(Map<String, ?> settings, boolean isKey) {
-        converter.configure(settings, isKey);
     }
 
     @Override

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.runtime.SteppedTask;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
@@ -25,13 +24,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** JSON with a schema, through Connect's own loop, converter and transforms. */
-class ExactConverterTest {
+class ExactJsonConverterTest {
     private static final String NUMBER = "'type': 'int64', 'optional': true, 'default': 7";
     private static final String STRUCT =
             "{'field': 's', 'type': 'struct', 'optional': true, 'fields': [{'field': 'a', %s}, {'field': 'b', %s}]}"
                     .formatted(NUMBER, NUMBER);
 
-    private Converter converter = new JsonConverter();
+    private Converter converter = new ExactJsonConverter();
     private boolean keepsNulls;
     private boolean wantsDefaults;
 
@@ -158,13 +157,16 @@ class ExactConverterTest {
         var consumer = new FakeConsumer(brokers);
         consumer.rebalance = new Rebalance(Set.of(), false, Set.of(topic.partition), () -> {});
         var task = new Collector();
-        try (var loop = new SteppedTask(
-                task, consumer, converter, Map.of("replace.null.with.default", !keepsNulls), transform)) {
+        try (var loop = new SteppedTask(task, consumer, converter, converterSettings(), transform)) {
             loop.step();
             loop.step();
         }
         assertThat(task.rows).hasSize(1);
         return task.rows.getFirst();
+    }
+
+    private Map<String, String> converterSettings() {
+        return keepsNulls || wantsDefaults ? Map.of("replace.null.with.default", "" + wantsDefaults) : Map.of();
     }
 
     private final class Collector extends SinkTask {
@@ -173,9 +175,14 @@ class ExactConverterTest {
 
         @Override
         public void start(Map<String, String> unused) {
-            conversion = new ConnectInternals(context)
-                    .makeConverterExact(wantsDefaults)
-                    .orElseThrow();
+            var settings = new HashMap<>(Map.of("tidewater.url", "http://127.0.0.1:1", "transforms", "some"));
+            settings.putAll(Map.of(
+                    SinkSettings.BROKERS,
+                    "unused",
+                    "value.converter",
+                    converter.getClass().getName()));
+            converterSettings().forEach((key, value) -> settings.put("value.converter." + key, value));
+            conversion = new Conversion(new SinkSettings(settings));
         }
 
         @Override
