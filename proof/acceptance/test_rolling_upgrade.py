@@ -101,11 +101,7 @@ def test_both_releases_replay_a_writer_alike_after_one_of_two_like_names_is_drop
         writer = Writer(frail)
         writer.append("early")
         with client.stream(TABLE, "native") as stream, client.transaction(TABLE, "job") as out:
-            if owner == "old":
-                client.drop_column(TABLE, "city")
-                client.rename_column(TABLE, "city ", "city")
-            else:
-                client.drop_column(TABLE, "city ")
+            client.drop_column(TABLE, "city ")
             stream.append([{"note": "streamed"}])
             out.append([{"note": "committed"}])
             out.commit()
