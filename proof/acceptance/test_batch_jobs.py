@@ -190,7 +190,7 @@ def test_an_atomic_load_stores_all_or_nothing_once(small: DevCluster, client: ti
     assert b"with --atomic" in small.run(*load, "--stream", "first", expect=1).stderr
     (tmp_path / "b.csv").write_text("id\n2\n")
     assert b"holds other rows" in small.run(*load, "--atomic", "--stream", "first", expect=1).stderr
-    small.run("append", "web.loads", "-", "--format", "csv", "--atomic", stdin=b"id\n3\n")
+    small.run("append", "web.loads", "--command", r"printf 'id\n3'", "--format", "csv", "--atomic")
     assert client.scan("web.loads").count() == 20_002
     assert [each.name for each in client.list_transactions("web.loads")] == ["first"]
 

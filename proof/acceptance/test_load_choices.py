@@ -16,7 +16,6 @@ import pytest
 
 from conftest import running
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, Cluster, DevCluster
-from known import known, the_fault
 
 NUMBERS = count()
 FIRST, SECOND = date(2026, 9, 1), date(2026, 9, 2)
@@ -397,7 +396,7 @@ def test_a_column_that_is_named_by_a_year_has_a_say_in_its_type(cluster: Cluster
 def test_alone_such_a_file_is_told_why_it_brings_no_column(cluster: Cluster) -> None:
     place("x.csv").write_text("country,2023\nPeru,5\nChad,7\n")
     said = cluster.run("append", gaining(cluster, "country string, n long"), "x.csv", expect=1).stderr.decode()
-    assert "x.csv can bring no column" in said and "looks like a row of values" in said, said
+    assert "x.csv can bring no column" in said and "--header or --no-header" in said, said
 
 
 def test_a_header_that_names_every_column_brings_one_that_is_named_by_a_year(cluster: Cluster) -> None:
@@ -421,19 +420,19 @@ def test_a_first_row_that_holds_a_columns_name_is_no_header(cluster: Cluster) ->
 def test_nor_is_one_whose_values_are_not_plainly_spelt(cluster: Cluster, rows: str) -> None:
     place("x.csv").write_text(rows)
     words = ["append", gaining(cluster, "name string"), "x.csv", "--date-order", "dmy", "--decimal-mark", "comma"]
-    assert b"looks like a row of values" in cluster.run(*words, expect=1).stderr
+    assert b"--header or --no-header" in cluster.run(*words, expect=1).stderr
 
 
 @pytest.mark.parametrize("rows", ["ann,00501\nbo,00502\n", "ann,01/02/2024\nbo,03/02/2024\n", "ann,NA\nbo,NA\n"])
 def test_nor_is_one_above_text_that_names_no_column(cluster: Cluster, rows: str) -> None:
     place("x.csv").write_text(rows)
     said = cluster.run("append", gaining(cluster, "name string"), "x.csv", expect=1).stderr
-    assert b"looks like a row of values" in said
+    assert b"--header or --no-header" in said
 
 
 def test_but_months_may_name_columns(cluster: Cluster) -> None:
     place("x.csv").write_text("product,01,02,03\nnuts,1,2,3\nbolts,4,5,6\n")
-    cluster.run("table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv")
+    cluster.run("table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv", "--header")
     cluster.run("append", table := gaining(cluster, "product string"), "x.csv")
     assert cluster.scan(table).shape == (2, 4)
 
@@ -441,16 +440,7 @@ def test_but_months_may_name_columns(cluster: Cluster) -> None:
 def test_no_table_is_made_like_a_first_row_of_codes(cluster: Cluster) -> None:
     place("x.csv").write_text("ann,007\nbo,8\n")
     said = cluster.run("table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv", expect=1).stderr
-    assert b"looks like a row of values" in said
-
-
-@known("N912: a first row whose signs differ from the later rows' is like a header such as 2024-01 above 12%")
-def test_no_table_is_made_like_a_first_row_with_a_longer_code(cluster: Cluster) -> None:
-    place("x.csv").write_text("ann,02134-1234\nbo,02135\ncy,02136\n")
-    command = [LAUNCHER, "table", "create", f"choices.t{next(NUMBERS)}", "--like", "x.csv"]
-    made = subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
-    with the_fault():
-        assert made.returncode == 1
+    assert b"--header or --no-header" in said
 
 
 @pytest.mark.parametrize("index", [True, False])
@@ -532,14 +522,13 @@ def test_a_stored_index_is_left_out_only_if_no_value_is_lost(cluster: Cluster, f
     assert load(cluster, saved(IDS), columns="id long, __index_level_0__ long")[-1] == (IDS[0], IDS[0])
 
 
-@known("N564: pandas saves no index's name in JSON, so small ids look like the row numbers of a sample")
 def test_a_named_index_in_json_is_not_left_out(cluster: Cluster) -> None:
-    pd.DataFrame({"n": [1, 2, 3]}, pd.Index([501, 77, 9], name="user")).to_json("x.json")
-    command = [LAUNCHER, "append", table := gaining(cluster, "n long"), "x.json"]
-    subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=False)
-    stored = cluster.scan(table)
-    with the_fault():
-        assert stored.shape != (3, 1)
+    pd.DataFrame({"n": [1, 2, 3]}, pd.Index([0, 1, 2], name="hour")).to_json("x.json")
+    table = gaining(cluster, "n long")
+    assert b"--index" in cluster.run("append", table, "x.json", expect=1).stderr
+
+    cluster.run("append", table, "x.json", "--index", "hour")
+    assert cluster.scan(table).to_pydict() == {"n": [1, 2, 3], "hour": [0, 1, 2]}
 
 
 @pytest.mark.parametrize(("ending", "nothing"), [("csv", b"id\n"), ("jsonl.gz", b""), ("json", b"[]")])
@@ -550,18 +539,30 @@ def test_equal_files_without_rows_are_no_copies(cluster: Cluster, ending: str, n
     assert append(cluster, ("out",), "id long", 0)[0] == [(1,)]
 
 
-@known("K113: a pipe ends alike whether its producer has finished or died")
-def test_a_load_fails_if_its_producer_dies_between_rows(cluster: Cluster) -> None:
-    cluster.run("table", "create", table := f"choices.t{next(NUMBERS)}", "--columns", "id long")
-    with subprocess.Popen(["sh", "-c", r"printf 'id\n1\n'; kill -9 $$; echo 2"], stdout=subprocess.PIPE) as producer:
-        load = subprocess.run(
-            [LAUNCHER, "append", table, "-", "--format", "csv"],
-            env={**CLEAN_ENV, **cluster.env},
-            stdin=producer.stdout,
-            timeout=PATIENCE_S,
-            check=False,
-        )
+def test_a_load_stores_nothing_if_its_producer_dies_between_rows(cluster: Cluster) -> None:
+    assert "exited with 137" in refusal(cluster, "--command", r"printf 'id\n1\n'; kill -9 $$", "--format", "csv")
 
-    assert producer.returncode == -9
-    with the_fault():
-        assert load.returncode == 1
+
+def test_the_values_of_folders_are_gained_or_left_out_on_request(cluster: Cluster) -> None:
+    save("out/dt=2026-09-01/part.csv", 1)
+    save("out/dt=2026-09-02/part.csv", 2)
+
+    for arguments in (["out"], as_a_shell_expands("out/*")):
+        assert "--ignore-folder dt" in refusal(cluster, *arguments, columns="id long")
+    assert load(cluster, "out", "--ignore-folder", "dt", columns="id long") == [(1,), (2,)]
+    assert load(cluster, "out/dt=2026-09-01", columns="id long") == [(1,)]
+    cluster.run("append", table := gaining(cluster, "id long"), "out")
+    assert cluster.scan(table)["dt"].to_pylist() == [FIRST, SECOND]
+
+
+def test_parts_without_a_header_lack_the_columns_of_their_folders(cluster: Cluster) -> None:
+    place("out/dt=2026-09-01/part.csv").write_text("1,tea\n")
+    assert load(cluster, "out", "--no-header", columns="id long, dt date, item string") == [(1, FIRST, "tea")]
+
+
+@pytest.mark.parametrize("form", ["parquet", "feather"])
+def test_nanoseconds_are_cut_only_on_request(cluster: Cluster, form: str) -> None:
+    getattr(pd.DataFrame({"at": [pd.Timestamp(-1)]}), f"to_{form}")(name := f"x.{form}")
+
+    assert "--cut-nanoseconds" in refusal(cluster, name, columns="at timestamp")
+    assert load(cluster, name, "--cut-nanoseconds", columns="at timestamp") == [(pd.Timestamp(-1000),)]

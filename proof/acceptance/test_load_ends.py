@@ -302,7 +302,7 @@ def test_a_gzip_file_that_is_cut_to_nothing_appends_nothing(cluster: Cluster, tm
     load = cluster.spawn("append", table, tmp_path, stderr=PIPE)
     _, said = load.communicate(timeout=PATIENCE_S)
 
-    assert b"b.jsonl.gz: the gzipped input is cut short" in said
+    assert b"b.jsonl.gz: the compressed input is cut short" in said
     assert load.returncode
     assert ids(cluster, table) == []
     (tmp_path / "b.jsonl.gz").write_bytes(gzip.compress(b""))

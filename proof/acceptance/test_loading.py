@@ -156,7 +156,7 @@ def test_folders_give_their_values_to_the_files_in_them(cluster: Cluster, tmp_pa
     assert load(cluster, columns, *sorted(tmp_path.iterdir()))[:3] == rows
     assert load(cluster, columns, tmp_path / "**" / "*.parquet") == rows
     assert load(cluster, None, *tmp_path.glob("*-03/*/*")) == rows[2:]
-    assert "from the folder dt=2026-09-01" in refusal(cluster, "n long, dt int", tmp_path / "*" / "*" / "*")
+    assert "from the folder dt=2026-09-01" in refusal(cluster, "n long, dt int, tag string", tmp_path / "*" / "*" / "*")
 
 
 def test_one_bad_file_keeps_a_whole_folder_out(cluster: Cluster, tmp_path: Path) -> None:

@@ -56,7 +56,7 @@ def test_the_command_counts_and_asks_and_stock_readers_agree(cluster: Cluster, c
     assert sorted(cluster.read_through_catalog(table)["id"].to_pylist()) == [0, 1, 29]
     assert client.checkpoint(table).scan(since=position).count() == 2
     assert (client.table_stats(table).rows, client.list_streams(table)[0].next_offset) == (3, 5)
-    assert client.create_table("old.twin", like=table).retention == tidewater.Retention("at", MONTH)
+    assert client.create_table("old.twin", like=table).retention is None
 
 
 @pytest.mark.parametrize("kind", [pa.date32(), pa.timestamp("us"), TIME], ids=["date", "plain", "zoned"])

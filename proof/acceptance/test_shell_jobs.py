@@ -40,7 +40,20 @@ def opened(cluster: Cluster, table: str) -> str:
 
 def commit(cluster: Cluster, table: str, handle: str, rows: list[dict], *flags: str, expect: int = 0) -> str:
     """Gives the next handle, or else what the command said."""
-    words = ["transaction", "commit", table, "job", "-", "--format", "jsonl", "--handle", handle, "--json", *flags]
+    words = [
+        "transaction",
+        "commit",
+        table,
+        "job",
+        "--command",
+        "cat",
+        "--format",
+        "jsonl",
+        "--handle",
+        handle,
+        "--json",
+        *flags,
+    ]
     done = cluster.run(*words, stdin="".join(f"{json.dumps(row)}\n" for row in rows).encode(), expect=expect)
     return (done.stdout + done.stderr).decode() if expect else json.loads(done.stdout)["handle"]
 
@@ -76,11 +89,11 @@ def test_an_empty_input_empties_no_day_unless_that_is_asked_for(cluster: Cluster
     handle = opened(cluster, table)
     replace = ["--replace", "day = 5", "--yes"]
     words = ["transaction", "commit", table, "job", "--handle", handle, *replace]
-    part = cluster.json("transaction", "stage", table, "-", "--format", "jsonl")["part"]
+    part = cluster.json("transaction", "stage", table, "--command", "true", "--format", "jsonl")["part"]
 
-    assert "--no-rows" in commit(cluster, table, handle, [], *replace, expect=1)
-    assert b"--no-rows" in cluster.run(*words, "-", "--format", "csv", stdin=b"id,day\n", expect=1).stderr
-    assert b"--no-rows" in cluster.run(*words, "--part", part, expect=1).stderr
+    assert "--allow-empty" in commit(cluster, table, handle, [], *replace, expect=1)
+    assert b"--allow-empty" in cluster.run(*words, "--command", "echo id,day", "--format", "csv", expect=1).stderr
+    assert b"--allow-empty" in cluster.run(*words, "--part", part, expect=1).stderr
     assert stored(cluster, table) == FIRST_ROWS
 
     cluster.run(*words, "--no-rows")
@@ -93,40 +106,40 @@ def test_nor_does_a_file_that_was_never_written_take_its_share(
 ) -> None:
     (tmp_path / "a.csv").write_text("id,day\n50,5\n")
     (tmp_path / "none.csv").write_text("id,day\n")
-    (tmp_path / name).write_bytes(gzip.compress(b"") if name.endswith(".gz") else b"")
+    (tmp_path / name).write_bytes(gzip.compress(b"") if name.endswith(".gz") else b"\n" if name == "b.jsonl" else b"")
     words = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
     words += ["--replace", "day = 5", "--yes"]
 
-    assert f"{name} has no bytes" in cluster.run(*words, expect=1).stderr.decode()
+    assert f"{name} has no rows" in cluster.run(*words, expect=1).stderr.decode()
     assert stored(cluster, table) == FIRST_ROWS
 
-    (tmp_path / name).unlink()
-    assert b"Committed 1 row" in cluster.run(*words).stdout
+    assert b"Committed 1 row" in cluster.run(*words, "--allow-empty").stdout
 
 
-def test_nor_does_a_pipe_that_gave_nothing(cluster: Cluster, table: str) -> None:
-    row = b'{"id": 50, "day": 5}\n'
-    part = cluster.run("transaction", "stage", table, "-", "--format", "jsonl", stdin=row).stdout.decode()
-    words = ["transaction", "commit", table, "job", "-", "--format", "jsonl", "--part", part]
+def test_nor_does_a_producer_that_dies_between_rows(cluster: Cluster, table: str) -> None:
+    row = """echo '{"id": 50, "day": 5}'"""
+    words = ["transaction", "commit", table, "job", "--format", "jsonl", "--cursor", "done"]
     words += ["--handle", opened(cluster, table), "--replace", "day = 5", "--yes"]
 
-    assert b"has no bytes" in cluster.run(*words, stdin=b"", expect=1).stderr
+    assert b"--command" in cluster.run(*words, "-", stdin=b'{"id": 50, "day": 5}\n', expect=1).stderr
+    for death in (f"{row}; kill -9 $$", f"({row}; exit 3) | cat"):
+        assert b"the command exited with" in cluster.run(*words, "--command", death, expect=1).stderr
     assert stored(cluster, table) == FIRST_ROWS
-    assert b"Committed 1 row and 1 part" in cluster.run(*words, stdin=row).stdout
+    assert b"Committed 1 row" in cluster.run(*words, "--command", row).stdout
 
 
-@pytest.mark.parametrize("name", ["b.arrow", "b.parquet"])
+@pytest.mark.parametrize("name", ["b.parquet", "b.jsonl"])
 def test_no_part_or_cursor_passes_over_a_file_that_was_never_written(
     cluster: Cluster, table: str, tmp_path: Path, name: str
 ) -> None:
     (tmp_path / "a.csv").write_text("id,day\n50,5\n")
-    for empty in (name, "none.jsonl", "000000_0"):
-        (tmp_path / empty).touch()
+    (tmp_path / name).touch()
+    (tmp_path / "none.csv").write_text("id,day\n")
     stage = ["transaction", "stage", table, str(tmp_path)]
     store = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
 
     for words in (stage, store):
-        assert f"{name} has no bytes" in cluster.run(*words, expect=1).stderr.decode()
+        assert f"{name} has no rows" in cluster.run(*words, expect=1).stderr.decode()
 
     (tmp_path / name).unlink()
     assert cluster.json(*stage)["rows"] == cluster.json(*store)["rows"] == 1
@@ -188,6 +201,7 @@ def test_but_the_repeat_of_a_stored_commit_is_confirmed(cluster: Cluster, table:
     (tmp_path / "ordered=7").mkdir()
     (tmp_path / "ordered=7/part.csv").write_text("id\n3\n")
     words = ["transaction", "commit", table, "job", str(tmp_path), "--handle", opened(cluster, table)]
+    words += ["--ignore-folder", "ordered"]
     first = cluster.json(*words)
     cluster.run("table", "rename-column", table, "day", "ordered")
 

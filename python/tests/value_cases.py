@@ -76,8 +76,6 @@ class Case:
             "text": form in ("csv", "jsonl"),
             "objects": form in ("dicts", "pandas objects"),
             "columns": form in ("arrow", "parquet"),
-            "java": False,
-            "not java": True,
         }[self.only] and not (form.startswith("pandas") and isinstance(self.given, float) and math.isnan(self.given))
 
     def as_arrow(self) -> pa.Array:

@@ -212,6 +212,10 @@ class Fitter:
             dicts = _frames.dicts_of_polars(rows)
             parts, row_at = self._row_by_row(dicts, _frames.typed_columns_of(rows), rejected), dicts.__getitem__
         elif _frames.is_frame_of("pandas", rows):
+            if kind := _frames.unnamed_data_in_index(rows):
+                why = f"the frame's index has no name, and holds {kind} values that would be lost"
+                how = "name it with rename_axis(), or leave it out with reset_index(drop=True)"
+                raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: {how}")
             frame = _frames.with_named_index(rows)
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
         elif _frames.exports_arrow(rows):

@@ -243,6 +243,17 @@ def has_text(arrow: pa.DataType) -> bool:
     return holds(arrow, lambda part: getattr(part, "value_type", part) in (*_TEXT, pa.string_view()))
 
 
+def unnamed_data_in_index(frame: Any) -> str | None:
+    """The type of an index level that has no name and holds something other than row numbers or a column's copy."""
+    for at, name in enumerate(frame.index.names):
+        if name is None and len(frame):
+            level = frame.index.get_level_values(at)
+            is_copy = (level.equals(type(level)(column)) for _, column in frame.items() if column.dtype == level.dtype)
+            if level.inferred_type != "integer" and not any(is_copy):
+                return str(level.inferred_type)
+    return None
+
+
 def with_named_index(frame: Any) -> Any:
     """A pandas frame's named index is a column, and an unnamed one is left out."""
     levels = [name for name in frame.index.names if name is not None]

@@ -53,7 +53,7 @@ def _of_arrow(frame: Any) -> _Found:
 
 
 def _of_pandas(frame: Any) -> _Found:
-    if any(name is not None for name in frame.index.names):
+    if any(name is not None for name in frame.index.names) or frame.index.dtype.kind not in "iu":
         return None
     pandas = if_imported("pandas")
     # A sparse column gives its times as integers.

@@ -97,7 +97,7 @@ final class FlinkRows implements Input.Holders<Object> {
         };
     }
 
-    /** The value rules would cut a Java time's nanoseconds, but a column that declares them means them. */
+    /** A job of Flink SQL asks to have nanoseconds cut by a cast. */
     private static TimestampData inMicros(Object value) {
         var time = (TimestampData) value;
         if (time.getNanoOfMillisecond() % 1_000 != 0) {

@@ -1,5 +1,6 @@
 package io.tidewater.flink;
 
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.client.stream.FormerNames;
@@ -9,6 +10,7 @@ import io.tidewater.engine.Target;
 import io.tidewater.engine.TaskOutput;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -56,6 +58,8 @@ public final class TidewaterSink<T>
                 SupportsPreCommitTopology<TaskOutput, Commit> {
     static final String ALLOW_REWIND = "allow-rewind";
 
+    private static final String CUT_NANOSECONDS = "cut-nanoseconds";
+
     private static final long serialVersionUID = 1;
 
     private final Target target;
@@ -67,19 +71,26 @@ public final class TidewaterSink<T>
     private final List<String> graphs = new ArrayList<>();
 
     TidewaterSink(Map<String, String> options, SerializableSupplier<Rows.Factory<? super T>> rows, boolean hasUid) {
-        String rewind = options.getOrDefault(ALLOW_REWIND, "false");
-        if (!rewind.matches("(?i)true|false")) {
-            throw Target.refusal("the option " + ALLOW_REWIND + " is true or false");
-        }
+        this.allowRewind = isOn(ALLOW_REWIND, options);
         this.target = Target.of(options, List.of(ALLOW_REWIND));
-        this.allowRewind = Boolean.parseBoolean(rewind);
         this.rows = rows;
         this.hasUid = hasUid;
     }
 
     /** {@code toRow} gives a record's values by column name, as the Java client takes them. */
     public static <T> TidewaterSink<T> of(Map<String, String> options, SerializableFunction<T, Map<String, ?>> toRow) {
-        return new TidewaterSink<T>(options, () -> (names, bring) -> new ByName<>(names, bring, toRow), true);
+        boolean cuts = isOn(CUT_NANOSECONDS, options);
+        var others = new HashMap<>(options);
+        others.remove(CUT_NANOSECONDS);
+        return new TidewaterSink<T>(others, () -> (names, bring) -> new ByName<>(names, bring, toRow, cuts), true);
+    }
+
+    private static boolean isOn(String option, Map<String, String> options) {
+        String value = options.getOrDefault(option, "false");
+        if (!value.matches("(?i)true|false")) {
+            throw Target.refusal("the option " + option + " is true or false");
+        }
+        return Boolean.parseBoolean(value);
     }
 
     private static final class ByName<T> implements Rows<T> {
@@ -87,13 +98,18 @@ public final class TidewaterSink<T>
         private final NamedRows rows;
         private FormerNames names;
 
-        ByName(FormerNames first, Function<Schema, FormerNames> bring, SerializableFunction<T, Map<String, ?>> toRow) {
+        ByName(
+                FormerNames first,
+                Function<Schema, FormerNames> bring,
+                SerializableFunction<T, Map<String, ?>> toRow,
+                boolean cutsNanoseconds) {
             this.toRow = toRow;
             names = first;
-            rows = new NamedRows(List.of(), first.schema(), columns -> {
-                names = bring.apply(columns);
-                return names.schema();
-            });
+            rows = new NamedRows(
+                    List.of(), first.schema(), Rounding.USUAL.cuttingNanoseconds(cutsNanoseconds), columns -> {
+                        names = bring.apply(columns);
+                        return names.schema();
+                    });
         }
 
         @Override

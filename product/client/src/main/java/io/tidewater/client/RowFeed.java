@@ -1,6 +1,7 @@
 package io.tidewater.client;
 
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.client.stream.NamedRows;
@@ -36,7 +37,8 @@ record RowFeed(
     /** Holds one batch of the rows at a time, so there may be any number of them. */
     void append(Iterable<? extends Map<String, ?>> rows) {
         var source = new RowSource(rows);
-        var named = new NamedRows(source.upcoming(), schema.get(), columns -> waiter.await(bring.apply(columns)));
+        var named = new NamedRows(
+                source.upcoming(), schema.get(), Rounding.USUAL, columns -> waiter.await(bring.apply(columns)));
         long index = 0;
         boolean inPart = false;
         try {

@@ -1,6 +1,7 @@
 package io.tidewater.formats;
 
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
@@ -25,7 +26,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** The formats that rows are streamed from and to. Input may be gzipped, and the caller closes every stream. */
+/** The formats that rows are streamed from and to. The caller decompresses the input with {@link Compression}, and closes every stream. */
 public enum FileFormat {
     CSV("csv", "tsv", "psv", "txt"),
     JSONL("jsonl", "ndjson", "json"),
@@ -40,7 +41,7 @@ public enum FileFormat {
 
     /** The format that a name such as {@code clicks.CSV.gz} stands for. */
     public static Optional<FileFormat> ofFileName(String fileName) {
-        String name = fileName.toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+        String name = Compression.plainName(fileName).toLowerCase(Locale.ROOT);
         String extension = name.substring(name.lastIndexOf('.') + 1);
         return Arrays.stream(values())
                 .filter(format -> format.extensions.contains(extension))
@@ -54,35 +55,37 @@ public enum FileFormat {
 
     public BatchReader reader(InputStream in, Schema target, CsvOptions csv, Reading reading) throws IOException {
         return switch (this) {
-            case CSV -> new CsvBatchReader(Gunzip.ifGzipped(in), target, csv, reading);
-            case JSONL -> new JsonLinesReader(Gunzip.ifGzipped(in), target, reading);
+            case CSV -> new CsvBatchReader(in, target, csv, reading);
+            case JSONL -> new JsonLinesReader(in, target, reading);
             case ARROW ->
-                new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex().convertedTo(target, reading);
+                new ArrowReader(in, reading.rounding()).withPandasIndex().convertedTo(target, reading);
         };
     }
 
     /**
-     * A schema that holds every value of the input unchanged. Text is read to its end, in bounded memory. {@code notes}
-     * hears why a column of what look like numbers or dates is text.
+     * A schema that holds every value of the input unchanged. Text is read to its end, in bounded memory. The reading's notes
+     * say why a column of what look like numbers or dates is text.
      */
-    public Schema inferSchema(InputStream in, CsvOptions csv, Consumer<String> notes) throws IOException {
+    public Schema inferSchema(InputStream in, CsvOptions csv, Reading reading) throws IOException {
+        Consumer<String> notes = reading.notes();
         return switch (this) {
-            case CSV -> CsvInference.infer(Gunzip.ifGzipped(in), csv, notes);
-            case JSONL -> JsonInference.infer(Gunzip.ifGzipped(in), notes);
+            case CSV -> CsvInference.infer(in, csv, notes);
+            case JSONL -> JsonInference.infer(in, reading);
             case ARROW ->
-                UnnamedIndex.without(
-                        new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex().schema(), notes);
+                UnnamedIndex.without(new ArrowReader(in).withPandasIndex().schema(), notes);
         };
     }
 
     /** Reads the input to its end if it has anything that the table lacks, and shows that. */
-    public void show(InputStream in, Schema table, CsvOptions csv, Consumer<String> notes, NewColumns columns)
+    public void show(InputStream in, Schema table, CsvOptions csv, Reading reading, NewColumns columns)
             throws IOException {
-        InputStream plain = Gunzip.ifGzipped(in);
         switch (this) {
-            case CSV -> CsvInference.show(plain, table, csv, notes, columns);
-            case JSONL -> JsonNewColumns.find(plain, table, Integer.MAX_VALUE, columns);
-            case ARROW -> new ArrowReader(plain).withPandasIndex().show(table, notes, columns);
+            case CSV -> CsvInference.show(in, table, csv, reading.notes(), columns);
+            case JSONL -> JsonNewColumns.find(in, table, Integer.MAX_VALUE, reading, columns);
+            case ARROW ->
+                new ArrowReader(in, Rounding.USUAL.cuttingNanoseconds(true))
+                        .withPandasIndex()
+                        .show(table, reading.notes(), columns);
         }
     }
 

@@ -2,7 +2,6 @@ package io.tidewater.formats;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +11,7 @@ import java.util.zip.GZIPInputStream;
  * Gzipped input, which must be whole members to its last byte. The JDK's reader alone takes a damaged header after the
  * first member, or a pipe's pause there, for the end.
  */
-public final class Gunzip extends GZIPInputStream {
+final class Gunzip extends GZIPInputStream {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int TRAILER_BYTES = 8;
 
@@ -25,18 +24,13 @@ public final class Gunzip extends GZIPInputStream {
         this.source = source;
     }
 
-    public static boolean isGzipped(byte[] bytes) {
+    static boolean isGzipped(byte[] bytes) {
         return bytes.length >= 2 && (Byte.toUnsignedInt(bytes[0]) | Byte.toUnsignedInt(bytes[1]) << 8) == GZIP_MAGIC;
     }
 
-    /** The input, decompressed if it is gzipped. */
-    public static InputStream ifGzipped(InputStream in) throws IOException {
-        InputStream buffered = new BufferedInputStream(in, BUFFER_BYTES);
-        buffered.mark(2);
-        boolean gzipped = isGzipped(buffered.readNBytes(2));
-        buffered.reset();
+    static InputStream of(InputStream gzipped) {
         try {
-            return gzipped ? new Gunzip(new Counted(buffered)) : buffered;
+            return new Gunzip(new Counted(gzipped));
         } catch (IOException e) {
             throw damaged(e);
         }

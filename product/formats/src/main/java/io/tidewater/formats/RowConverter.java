@@ -2,6 +2,7 @@ package io.tidewater.formats;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.Call;
@@ -62,9 +63,10 @@ public final class RowConverter {
             rejected.add(new Reply.Converted.Rejected(bad.row(), message));
             return call.setAside();
         };
+        Rounding rounding = Rounding.USUAL;
         RowBatch fitted = call.tagged()
-                ? TaggedRows.decode(call.rows(), call.schema(), limit, rejections)
-                : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, call.declared(), rejections);
+                ? TaggedRows.decode(call.rows(), call.schema(), limit, rounding, rejections)
+                : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, call.declared(), rounding, rejections);
         return new Reply.Converted(rejected, toArrow(call.unrounded() ? fitted.unrounded() : fitted), null);
     }
 

@@ -4,11 +4,14 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.batch.UnnamedIndex;
 import io.tidewater.formats.json.JsonLinesReader;
 import io.tidewater.formats.json.JsonNewColumns;
@@ -46,12 +49,49 @@ public final class RowFormats {
         };
     }
 
+    /**
+     * Refuses JSON Lines or Arrow that a gained {@code double} would round. The owner that decodes the rows does not know the
+     * table's rules, so the node that receives them decodes them once more, if the table has such a column.
+     */
+    public static void checkGainedDoubles(RowFormat format, byte[] rows, TableDefinition table, int limitBytes) {
+        Rounding rounding = table.rounding();
+        if (table.schema()
+                .allFields()
+                .noneMatch(field ->
+                        field.type().equals(Type.DOUBLE) && rounding.isGained().test(field.id()))) {
+            return;
+        }
+        if (format == RowFormat.ARROW) {
+            var _ = ArrowReader.decodeClosed(rows, table.schema(), rounding, limitBytes);
+        } else {
+            var _ = JsonLinesReader.decode(rows, table.schema(), Reading.PLAIN.withRounding(rounding), limitBytes);
+        }
+    }
+
+    /** Whether JSON Lines or an Arrow stream is well formed as far as its end, and has no row. It reads no further than one batch. */
+    public static boolean hasNoRows(RowFormat format, byte[] rows, Schema schema) {
+        try {
+            return format == RowFormat.ARROW
+                    ? !ArrowReader.hasRows(rows)
+                    : FileFormat.JSONL
+                                    .reader(new ByteArrayInputStream(rows), schema)
+                                    .next()
+                            == null;
+        } catch (IOException | TidewaterException leftToTheOwner) {
+            return false;
+        }
+    }
+
     /** The columns that JSON Lines or Arrow rows have and the schema lacks. Malformed rows have none. */
     public static Optional<Schema> newColumns(RowFormat format, byte[] rows, Schema schema) {
+        return newColumns(format, rows, schema, Reading.PLAIN);
+    }
+
+    static Optional<Schema> newColumns(RowFormat format, byte[] rows, Schema schema, Reading reading) {
         var columns = new NewColumns(schema);
         try {
             if (format == RowFormat.JSONL) {
-                JsonNewColumns.find(new ByteArrayInputStream(rows), schema, Limits.MAX_BATCH_BYTES, columns);
+                JsonNewColumns.find(new ByteArrayInputStream(rows), schema, Limits.MAX_BATCH_BYTES, reading, columns);
             } else {
                 columns.declare(new Type.Struct(ArrowReader.schemaOf(rows).fields().stream()
                         .filter(field -> !UnnamedIndex.isIndex(field))

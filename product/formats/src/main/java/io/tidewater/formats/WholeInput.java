@@ -20,7 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 
 /**
- * An input that is read as a file would be, but as one batch. It may be gzipped, and is inflated anew for each reading, so that
+ * An input that is read as a file would be, but as one batch. It may be compressed, and is inflated anew for each reading, so that
  * it holds no more memory than it came in. Reading fails only with {@code BAD_ROWS} or {@code LIMIT_EXCEEDED}.
  */
 public final class WholeInput {
@@ -32,11 +32,12 @@ public final class WholeInput {
 
     /** Inflates it once, keeping nothing, to refuse one that is damaged or too large before any row is read. */
     public WholeInput(FileFormat format, byte[] bytes, CsvOptions csv, Reading reading) {
+        Compression.refuseUnreadKinds(bytes);
         this.format = format;
         this.bytes = bytes;
         this.csv = csv;
         this.reading = reading;
-        this.plainBytes = Gunzip.isGzipped(bytes) ? measure() : bytes.length;
+        this.plainBytes = Compression.isCompressed(bytes) ? measure() : bytes.length;
     }
 
     /** Its size once inflated. */
@@ -45,12 +46,14 @@ public final class WholeInput {
     }
 
     /** Its rows, still to be validated. It gives up as soon as they would take more than {@code limitBytes} in memory. */
-    public RowBatch decode(Schema target, int limitBytes) {
+    public RowBatch decode(TableDefinition table, int limitBytes) {
+        Schema target = table.schema();
+        Reading how = reading.into(table);
         try {
             return switch (format) {
-                case CSV -> CsvBatchReader.decode(plain(), target, csv, reading, limitBytes);
-                case JSONL -> JsonLinesReader.decode(plain(), target, reading, limitBytes);
-                case ARROW -> ArrowReader.decodeClosed(plain(), target, limitBytes);
+                case CSV -> CsvBatchReader.decode(plain(), target, csv, how, limitBytes);
+                case JSONL -> JsonLinesReader.decode(plain(), target, how, limitBytes);
+                case ARROW -> ArrowReader.decodeClosed(plain(), target, how.rounding(), limitBytes);
             };
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -84,10 +87,10 @@ public final class WholeInput {
         try {
             if (format != FileFormat.CSV) {
                 return RowFormats.newColumns(
-                        format == FileFormat.JSONL ? RowFormat.JSONL : RowFormat.ARROW, plain(), schema);
+                        format == FileFormat.JSONL ? RowFormat.JSONL : RowFormat.ARROW, plain(), schema, reading);
             }
             var columns = NewColumns.ofFiles(schema);
-            format.show(new ByteArrayInputStream(plain()), schema, csv, _ -> {}, columns);
+            format.show(new ByteArrayInputStream(plain()), schema, csv, reading.withNotes(_ -> {}), columns);
             return columns.result();
         } catch (IOException | TidewaterException malformed) {
             return Optional.empty();
@@ -95,7 +98,7 @@ public final class WholeInput {
     }
 
     private byte[] plain() throws IOException {
-        if (!Gunzip.isGzipped(bytes)) {
+        if (!Compression.isCompressed(bytes)) {
             return bytes;
         }
         try (InputStream in = inflating()) {
@@ -114,7 +117,7 @@ public final class WholeInput {
                 if (total > Limits.MAX_REQUEST_BYTES) {
                     throw new TidewaterException(
                             ErrorCode.LIMIT_EXCEEDED,
-                            "the gzipped body inflates to over " + (Limits.MAX_REQUEST_BYTES >> 20)
+                            "the compressed body inflates to over " + (Limits.MAX_REQUEST_BYTES >> 20)
                                     + " MiB, which is the limit: send fewer rows at a time");
                 }
             }
@@ -125,6 +128,6 @@ public final class WholeInput {
     }
 
     private InputStream inflating() throws IOException {
-        return Gunzip.ifGzipped(new ByteArrayInputStream(bytes));
+        return Compression.plain(new ByteArrayInputStream(bytes));
     }
 }

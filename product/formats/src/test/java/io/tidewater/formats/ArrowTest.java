@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -113,7 +115,7 @@ class ArrowTest {
 
         assertThatThrownBy(() -> RowFormats.decode(RowFormat.ARROW, rows, table))
                 .hasMessageContainingAll("ID", "preserve_index=True");
-        assertThatThrownBy(() -> ArrowReader.decodeFrame(rows, table, 1 << 20, false, _ -> true))
+        assertThatThrownBy(() -> ArrowReader.decodeFrame(rows, table, 1 << 20, false, Rounding.USUAL, _ -> true))
                 .hasMessageContaining("preserve_index=True");
         assertThat(decode("pandas-range.arrows", Schema.parse("other long, v string"))
                         .rows())
@@ -128,7 +130,7 @@ class ArrowTest {
     @Test
     void inferenceKeepsUuidsMapsAndLists() throws IOException {
         Schema schema = FileFormat.ARROW.inferSchema(
-                new ByteArrayInputStream(Inputs.arrowFixture("special.arrows")), CsvOptions.DEFAULTS, _ -> {});
+                new ByteArrayInputStream(Inputs.arrowFixture("special.arrows")), CsvOptions.DEFAULTS, Reading.PLAIN);
 
         assertThat(schema).hasToString("key uuid, counts map<string, int>, pair list<float>");
         assertThat(decode("special.arrows", schema).row(0))
@@ -138,7 +140,7 @@ class ArrowTest {
     @Test
     void whatATableCannotHoldIsRefusedByName() {
         assertThatThrownBy(() -> decode("nanos.arrows", Schema.parse("at timestamp")))
-                .hasMessage("row 2, column \"at\": a timestamp has nanoseconds: round it to microseconds");
+                .hasMessageStartingWith("row 2, column \"at\": a timestamp has nanoseconds: round it to microseconds");
         assertThatThrownBy(() -> decode("duration.arrows", Schema.parse("took long")))
                 .hasMessageStartingWith("column \"took\": the Arrow type Duration");
         assertThatThrownBy(() -> decode("delta.arrows", Schema.parse("type string")))

@@ -89,7 +89,7 @@ class CsvTest {
                 .getBytes(ISO_8859_1);
         var options = new CsvOptions(ISO_8859_1, 2, new Notation(order, mark));
 
-        Schema schema = CSV.inferSchema(new ByteArrayInputStream(file), options, _ -> {});
+        Schema schema = CSV.inferSchema(new ByteArrayInputStream(file), options, Reading.PLAIN);
 
         assertThat(schema).hasToString("who string, amount double, at timestamp, count long");
         assertThat(read(file, schema, options))
@@ -109,7 +109,7 @@ class CsvTest {
         byte[] file = ("Title\nv;w\n" + value + ";\n").getBytes(ISO_8859_1);
         var options = new CsvOptions(ISO_8859_1, 1, new Notation(DateOrder.DMY, DecimalMark.COMMA));
 
-        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), options, _ -> {}))
+        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), Inputs.withHeader(options), Reading.PLAIN))
                 .hasToString("v string, w string");
         assertThatThrownBy(() -> read(file, Schema.parse("v " + type + ", w string"), options))
                 .hasMessageStartingWith("line 3, column \"v\"");
@@ -120,7 +120,7 @@ class CsvTest {
         byte[] file = "host;bytes\n192.168.100.200;1.100.200.100\n10.100.255.101;1.100.200.256\n".getBytes(ISO_8859_1);
         var options = new CsvOptions(ISO_8859_1, 0, new Notation(null, DecimalMark.COMMA));
 
-        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), options, _ -> {}))
+        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), options, Reading.PLAIN))
                 .hasToString("host string, bytes long");
     }
 
@@ -174,12 +174,13 @@ class CsvTest {
         var options = new CsvOptions(
                 ISO_8859_1,
                 0,
+                null,
+                null,
                 plain.notation(),
                 null,
                 null,
-                false,
                 plain.emptyRows(),
-                last -> unended.add(last.line() + " " + last.asInput()));
+                new CsvOptions.Origin(null, false, last -> unended.add(last.line() + " " + last.asInput())));
 
         for (String lineBreak : List.of("\n", "\r\n", "\r")) {
             unended.clear();
@@ -192,7 +193,7 @@ class CsvTest {
     @Test
     void aTimeWithNanosecondsIsRefusedForThem() {
         assertThatThrownBy(() -> Inputs.read(CSV, "v\n2024-01-31 10:00:00.123456789", Schema.parse("v timestamp")))
-                .hasMessageContaining("it has nanoseconds");
+                .hasMessageContaining("has nanoseconds");
     }
 
     @Test
@@ -226,13 +227,12 @@ class CsvTest {
             2024-01-31/2024-01-31 10:00           | timestamp
             2024-01-31T10:00:00+02:00             | timestamptz
             2024-01-31T10:00:00Z/2024-01-31 10:00 | string
-            2024-01-31 10:00:00.123456789         | string
             NA                                    | string
             """)
     void inferenceChoosesATypeThatKeepsEveryValue(String values, String type) throws IOException {
         String text = "v\n" + values.replace('/', '\n');
 
-        Schema schema = Inputs.infer(CSV, text);
+        Schema schema = Inputs.inferAsTold(CSV, text);
 
         assertThat(schema).hasToString("v " + type);
         assertThat(Inputs.read(CSV, text, schema).rowCount()).isEqualTo(values.split("/", -1).length);
@@ -243,7 +243,7 @@ class CsvTest {
         assertThatThrownBy(() -> Inputs.infer(CSV, "Sales\nid;name\n1;Ann\n"))
                 .hasMessageStartingWith("line 1: this looks like a title");
         assertThatThrownBy(() -> Inputs.infer(CSV, "1,Ann\n2,Bo\n"))
-                .hasMessageStartingWith("line 1: this looks like a row of values");
+                .hasMessageStartingWith("line 1: nothing shows whether this line");
     }
 
     @Test
@@ -252,7 +252,9 @@ class CsvTest {
         var notes = new ArrayList<String>();
 
         CSV.inferSchema(
-                new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), CsvOptions.DEFAULTS, notes::add);
+                new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
+                Inputs.withHeader(CsvOptions.DEFAULTS),
+                Reading.PLAIN.withNotes(notes::add));
 
         assertThat(notes)
                 .containsExactly(
@@ -263,7 +265,7 @@ class CsvTest {
 
     @Test
     void inferenceHeedsTheLastRow() throws IOException {
-        assertThat(Inputs.infer(CSV, "zip\n" + "10001\n".repeat(100_000) + "00501\n"))
+        assertThat(Inputs.inferAsTold(CSV, "zip\n" + "10001\n".repeat(100_000) + "00501\n"))
                 .hasToString("zip string");
     }
 }

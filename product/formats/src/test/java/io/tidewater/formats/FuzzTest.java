@@ -12,6 +12,7 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -69,7 +70,7 @@ class FuzzTest {
     void inference(FileFormat format) throws IOException {
         fuzz(
                 Inputs.write(format, ROWS),
-                input -> format.inferSchema(new ByteArrayInputStream(input), CsvOptions.DEFAULTS, _ -> {}));
+                input -> format.inferSchema(new ByteArrayInputStream(input), CsvOptions.DEFAULTS, Reading.PLAIN));
     }
 
     @ParameterizedTest

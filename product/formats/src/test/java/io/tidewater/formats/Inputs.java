@@ -3,10 +3,14 @@ package io.tidewater.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.BatchWriter;
+import io.tidewater.formats.batch.Defaults;
+import io.tidewater.formats.batch.FrameIndex;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -34,7 +38,7 @@ final class Inputs {
     }
 
     static RowBatch read(FileFormat format, byte[] bytes, Schema schema) throws IOException {
-        List<RowBatch> batches = drain(format.reader(new ByteArrayInputStream(bytes), schema));
+        List<RowBatch> batches = drain(format.reader(Compression.plain(new ByteArrayInputStream(bytes)), schema));
         return batches.isEmpty() ? RowBatch.empty(schema) : RowBatch.concat(batches);
     }
 
@@ -48,7 +52,19 @@ final class Inputs {
     }
 
     static Schema infer(FileFormat format, String text) throws IOException {
-        return format.inferSchema(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvOptions.DEFAULTS, _ -> {});
+        return format.inferSchema(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvOptions.DEFAULTS, Reading.PLAIN);
+    }
+
+    /** For CSV whose first line is said to be a header, and JSON whose index is to be left out. */
+    static Schema inferAsTold(FileFormat format, String text) throws IOException {
+        var reading = new Reading(Defaults.NONE, null, null, new FrameIndex.Dropped(), Rounding.USUAL, _ -> {});
+        return format.inferSchema(
+                new ByteArrayInputStream(text.getBytes(UTF_8)), withHeader(CsvOptions.DEFAULTS), reading);
+    }
+
+    static CsvOptions withHeader(CsvOptions csv) {
+        return new CsvOptions(
+                csv.encoding(), csv.skipLines(), true, null, csv.notation(), null, null, csv.emptyRows(), csv.origin());
     }
 
     static byte[] arrowFixture(String name) throws IOException {

@@ -9,6 +9,7 @@ import com.sun.management.ThreadMXBean;
 import io.tidewater.api.Limits;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -104,8 +105,10 @@ class JsonLinesTest {
         String text = "{\"a\": 1, \"b\": {\"c\": [1]}}\n{\"a\": [1], \"b\": {\"c\": {\"d\": 1}}}\n{\"a\": {\"e\": 2}}";
         var notes = new ArrayList<String>();
 
-        Schema schema =
-                JSONL.inferSchema(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvOptions.DEFAULTS, notes::add);
+        Schema schema = JSONL.inferSchema(
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                CsvOptions.DEFAULTS,
+                Reading.PLAIN.withNotes(notes::add));
 
         assertThat(schema).hasToString("a string, b struct<c string>");
         assertThat(notes)

@@ -8,6 +8,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -41,8 +42,7 @@ class NewColumnsTest {
             {"x": 0.30000000000000004} {"x": 1e300}            | x double
             {"x": 1} {"x": true}                               | x string
             {"x": {"a": 1}} {"x": "one"} {"x": [1]}            | x string
-            {"x": {"0": 1, "1": 2}, "y": {"0": 3, "1": 4.5}}   | x long, y double
-            {"id": {"0": 1, "1": 2}, "y": {"0": "a", "1": ""}} | y string
+            {"columns": ["id", "y"], "data": [[1, 4.5]]}       | y double
             {"x": {"k": 1}, "y": {"k": 2}}                     | x struct<k long>, y struct<k long>
             {"x": "2030-01-01"}                                | x string
             {"x": []} {"x": [null, 1]}                         | x list<long>
@@ -129,7 +129,7 @@ class NewColumnsTest {
         var found = NewColumns.ofFiles(TABLE);
         for (String value : List.of("2030-01-01", "2030-01-01T10:00:00+02:00")) {
             var file = new ByteArrayInputStream(("id,x\n1," + value + "\n").getBytes(UTF_8));
-            FileFormat.CSV.show(file, TABLE, CsvOptions.DEFAULTS, _ -> {}, found);
+            FileFormat.CSV.show(file, TABLE, CsvOptions.DEFAULTS, Reading.PLAIN, found);
         }
 
         assertThat(found.result().orElseThrow()).hasToString("x timestamptz");

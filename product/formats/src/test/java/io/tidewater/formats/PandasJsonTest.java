@@ -31,7 +31,7 @@ class PandasJsonTest {
     void everyOrientGivesTheFramesRows(String frame) throws IOException {
         String text = frame.replace('\'', '"');
 
-        assertThat(Inputs.infer(JSONL, text)).hasToString("n long, s string");
+        assertThat(Inputs.inferAsTold(JSONL, text)).hasToString("n long, s string");
         assertThat(rows(text, "n long, s string")).isEqualTo("[{n=1, s=a\"b}, {n=null, s=é}]");
         if (text.matches("(?s)\\W*n\\W.*")) {
             assertThatThrownBy(() -> rows(text, "n string, s string")).hasMessageContaining("may be one row");

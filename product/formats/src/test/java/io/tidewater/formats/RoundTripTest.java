@@ -67,7 +67,8 @@ class RoundTripTest {
             zipped.write(Inputs.write(format, rows));
         }
 
-        var rest = new SendableBatches(format.reader(new ByteArrayInputStream(file.toByteArray()), SCHEMA), 12_345);
+        var rest = new SendableBatches(
+                format.reader(Compression.plain(new ByteArrayInputStream(file.toByteArray())), SCHEMA), 12_345);
         List<RowBatch> batches = Inputs.drain(() -> {
             SendableBatches.Encoded batch = rest.next();
             return batch == null ? null : decode(batch);

@@ -8,6 +8,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
@@ -53,8 +54,8 @@ class RowConverterTest {
         try (var in = Objects.requireNonNull(getClass().getResourceAsStream("/arrow/nanos.arrows"))) {
             assertThat(convert(Schema.parse("at timestamp"), false, true, in.readAllBytes())
                             .rejected())
-                    .containsExactly(
-                            new Rejected(1, "column \"at\": a timestamp has nanoseconds: round it to microseconds"));
+                    .containsExactly(new Rejected(
+                            1, "column \"at\": " + Times.tooFine("a timestamp").reason()));
         }
     }
 

@@ -75,7 +75,7 @@ class TwoReadingsTest {
                 "ann,NA\nbo,NA\n"
             })
     void aFirstLineThatIsSpeltLikeItsRowsIsNoHeader(String text) {
-        assertThatThrownBy(() -> Inputs.infer(CSV, text)).hasMessageContainingAll("line 1", "a row of values");
+        assertThatThrownBy(() -> Inputs.infer(CSV, text)).hasMessageContainingAll("line 1", "--header or --no-header");
     }
 
     @ParameterizedTest
@@ -98,8 +98,9 @@ class TwoReadingsTest {
                 "name,1\nann,yes please\n",
                 "name,NA\n"
             })
-    void butLabelsAreOne(String text) throws IOException {
-        assertThat(String.join(",", Inputs.infer(CSV, text).names())).isEqualTo(text.substring(0, text.indexOf('\n')));
+    void andLabelsAreOneWhenTheUserSaysSo(String text) throws IOException {
+        assertThat(String.join(",", Inputs.inferAsTold(CSV, text).names()))
+                .isEqualTo(text.substring(0, text.indexOf('\n')));
     }
 
     @ParameterizedTest
@@ -123,7 +124,8 @@ class TwoReadingsTest {
 
     private static RowBatch read(String text, Quoting quoting) throws IOException {
         CsvOptions plain = CsvOptions.DEFAULTS;
-        var options = new CsvOptions(UTF_8, 0, plain.notation(), quoting, null, false, plain.emptyRows(), null);
+        var options = new CsvOptions(
+                UTF_8, 0, null, null, plain.notation(), quoting, null, plain.emptyRows(), plain.origin());
         return RowBatch.concat(Inputs.drain(
                 CSV.reader(new ByteArrayInputStream(text.getBytes(UTF_8)), TITLES, options, Reading.PLAIN)));
     }

@@ -71,7 +71,7 @@ class UnusualTextTest {
     private static RowBatch under(String folder, String type) throws IOException {
         Schema table = Schema.parse("n long, k " + type);
         var values = new FolderValues(List.of(Path.of("/", folder, "rows.csv")));
-        var reading = new Reading(values.defaultsFor(table), null, _ -> {});
+        var reading = Reading.PLAIN.withDefaults(values.defaultsFor(table));
         var file = new ByteArrayInputStream("n\n1\n".getBytes(ISO_8859_1));
         return Inputs.drain(CSV.reader(file, table, CsvOptions.DEFAULTS, reading))
                 .getFirst();

@@ -70,7 +70,7 @@ class ValueCasesTest {
     }
 
     static Stream<Case> javaCases() throws IOException {
-        return cases().filter(each -> !each.isOnly("text", "not java", "columns"));
+        return cases().filter(each -> !each.isOnly("text", "columns"));
     }
 
     static Stream<Case> jsonCases() throws IOException {

@@ -10,11 +10,13 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.parquet.ParquetWriter;
 import io.tidewater.parquet.LocalParquetFile;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +34,10 @@ import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NanoSeconds;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -177,7 +183,7 @@ class LocalParquetFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            TIMESTAMP(NANOS,true) | column at has a time finer than
+            TIMESTAMP(NANOS,true) | column at has nanoseconds
             TIME(MICROS,true)     | column at is a time of day
             """)
     void whatATableCannotHoldIsRefusedByColumn(String type, String reason) throws IOException {
@@ -228,6 +234,35 @@ class LocalParquetFileTest {
         }
 
         assertThat(refused).isGreaterThan(500);
+    }
+
+    @Test
+    void aTimestampOnTwelveBytesIsATime() throws IOException {
+        var minusOneMicrosecond = ByteBuffer.allocate(12)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(-1_000)
+                .putInt(-1);
+        write(
+                "required fixed_len_byte_array(12) at;",
+                row -> row.add("at", Binary.fromConstantByteArray(minusOneMicrosecond.array())));
+        // parquet-java refuses to write this annotation, so the footer gets it afterwards.
+        var file = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
+        int start = file.limit() - 8 - file.getInt(file.limit() - 8);
+        var footer = Util.readFileMetaData(new ByteArrayInputStream(file.array(), start, file.limit() - start));
+        footer.schema
+                .getLast()
+                .setLogicalType(LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.NANOS(new NanoSeconds()))));
+        var changed = new ByteArrayOutputStream();
+        changed.write(file.array(), 0, start);
+        Util.writeFileMetaData(footer, changed);
+        changed.write(ByteBuffer.allocate(4)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(changed.size() - start)
+                .array());
+        changed.write(file.array(), 0, 4);
+        Files.write(path, changed.toByteArray());
+
+        assertThat(read().getFirst().get(0, "at")).isEqualTo(Instant.EPOCH.minusNanos(1_000));
     }
 
     private void writeOwn(RowBatch rows) throws IOException {

@@ -30,12 +30,12 @@ public final class LocalParquetFile implements Closeable {
     private final Schema schema;
     private final long unlistedBytes;
 
-    private LocalParquetFile(String name, SeekableByteChannel channel) {
+    private LocalParquetFile(String name, SeekableByteChannel channel, boolean cutsNanoseconds) {
         this.channel = channel;
         var origin = new Origin(name, ErrorCode.BAD_REQUEST);
         byte[] footer = origin.reading(() -> tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())));
         FileMetaData metadata = origin.reading(() -> Footer.read(footer));
-        this.reader = origin.reading(() -> new ParquetReader(origin, metadata));
+        this.reader = origin.reading(() -> new ParquetReader(origin, metadata, cutsNanoseconds));
         this.unlistedBytes = origin.reading(() -> channel.size()
                 - footer.length
                 - metadata.row_groups.stream()
@@ -46,13 +46,14 @@ public final class LocalParquetFile implements Closeable {
     }
 
     public static LocalParquetFile open(Path path) throws IOException {
-        return open(path.toString(), FileChannel.open(path));
+        return open(path.toString(), FileChannel.open(path), false);
     }
 
     /** Takes the channel over, and closes it in the end. */
-    public static LocalParquetFile open(String name, SeekableByteChannel channel) throws IOException {
+    public static LocalParquetFile open(String name, SeekableByteChannel channel, boolean cutsNanoseconds)
+            throws IOException {
         try {
-            return new LocalParquetFile(name, channel);
+            return new LocalParquetFile(name, channel, cutsNanoseconds);
         } catch (RuntimeException e) {
             channel.close();
             throw e;

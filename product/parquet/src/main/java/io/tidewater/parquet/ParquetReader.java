@@ -80,18 +80,19 @@ public final class ParquetReader {
         }
     }
 
-    ParquetReader(Origin origin, FileMetaData metadata) throws IOException {
-        this(origin, metadata, metadata.row_groups);
+    ParquetReader(Origin origin, FileMetaData metadata, boolean cutsNanoseconds) throws IOException {
+        this(origin, metadata, metadata.row_groups, cutsNanoseconds);
         if (metadata.row_groups.stream().mapToLong(group -> group.num_rows).sum() != metadata.num_rows) {
             throw new IOException("its row groups do not add up to its row count");
         }
     }
 
-    private ParquetReader(Origin origin, FileMetaData metadata, Iterable<RowGroup> groups) throws IOException {
+    private ParquetReader(Origin origin, FileMetaData metadata, Iterable<RowGroup> groups, boolean cutsNanoseconds)
+            throws IOException {
         this.origin = origin;
         this.metadata = metadata;
         this.groups = groups;
-        this.fields = StoredSchema.parse(metadata.schema, StoredCalendar.of(properties()));
+        this.fields = StoredSchema.parse(metadata.schema, StoredCalendar.of(properties(), cutsNanoseconds));
         this.filled = BlankColumns.without(fields, metadata.schema.get(0));
     }
 
@@ -118,11 +119,11 @@ public final class ParquetReader {
             ParquetReader reader;
             if (length <= SHORT_FOOTER_BYTES) {
                 Footer.verify(tail);
-                reader = new ParquetReader(origin, Footer.read(tail));
+                reader = new ParquetReader(origin, Footer.read(tail), false);
             } else {
                 var footer = new LongFooter(origin, file, fileBytes, length);
                 footer.verify();
-                reader = new ParquetReader(origin, footer.head(), footer::rowGroups);
+                reader = new ParquetReader(origin, footer.head(), footer::rowGroups, false);
             }
             if (reader.rowCount() != rows) {
                 throw new IOException("it has " + reader.rowCount() + " rows, but is listed with " + rows);

@@ -12,20 +12,23 @@ import java.util.concurrent.TimeUnit;
 /**
  * Whether a file counts days before October 1582 in the Julian calendar. Hive and Spark 2 do, as later Sparks do on
  * request, and only the footer says so.
+ *
+ * @param cutsNanoseconds whether the file's user has asked to have finer times cut to microseconds
  */
-record StoredCalendar(boolean julian, boolean julianInt96) {
+record StoredCalendar(boolean julian, boolean julianInt96, boolean cutsNanoseconds) {
     private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
 
     /** Before this, such writers also disagree with today's on the offsets of time zones. */
     private static final long FIRST_SURE_MICROS = LocalDate.of(1900, 1, 1).toEpochDay() * Times.MICROS_PER_DAY;
 
-    static StoredCalendar of(Map<String, String> properties) {
+    static StoredCalendar of(Map<String, String> properties, boolean cutsNanoseconds) {
         boolean fromSpark = properties.containsKey("org.apache.spark.sql.parquet.row.metadata");
         String spark = properties.getOrDefault("org.apache.spark.version", fromSpark ? "2.3" : "");
         boolean old = spark.matches("[12]\\..*") || "false".equals(properties.get("writer.date.proleptic"));
         return new StoredCalendar(
                 old || properties.containsKey("org.apache.spark.legacyDateTime"),
-                old || spark.startsWith("3.0.") || properties.containsKey("org.apache.spark.legacyINT96"));
+                old || spark.startsWith("3.0.") || properties.containsKey("org.apache.spark.legacyINT96"),
+                cutsNanoseconds);
     }
 
     /** The day that has the same year, month and day in today's calendar. A 29 February that it lacks is 1 March. */

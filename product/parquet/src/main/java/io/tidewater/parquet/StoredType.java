@@ -39,7 +39,7 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
     }
 
     static StoredType of(SchemaElement element, StoredCalendar calendar) throws IOException {
-        StoredType stored = of(element);
+        StoredType stored = of(element, calendar.cutsNanoseconds());
         if (calendar.julian() && stored.type.equals(Type.DATE)) {
             return stored.then(StoredCalendar::fromJulian);
         }
@@ -55,7 +55,7 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
         return new StoredType(type, values -> mapNumbers(function).apply(conversion.apply(values)));
     }
 
-    private static StoredType of(SchemaElement element) throws IOException {
+    private static StoredType of(SchemaElement element, boolean cutsNanoseconds) throws IOException {
         LogicalType logical = element.logicalType == null ? new LogicalType() : element.logicalType;
         ConvertedType legacy = element.converted_type;
         if (element.type == null) {
@@ -101,6 +101,12 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
                 || legacy == UTF8
                 || legacy == ENUM
                 || legacy == JSON;
+        LongUnaryOperator fromNanos = nanos -> toMicros(element, nanos, cutsNanoseconds);
+        if (logical.isSetTIMESTAMP()
+                && element.type != org.apache.parquet.format.Type.INT64
+                && element.type != org.apache.parquet.format.Type.INT96) {
+            return wideTimestamp(element, logical.getTIMESTAMP(), fromNanos);
+        }
         return switch (element.type) {
             case BOOLEAN -> new StoredType(Type.BOOLEAN);
             case FLOAT -> new StoredType(Type.FLOAT);
@@ -112,11 +118,11 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
             case INT64 ->
                 unsigned
                         ? new StoredType(Type.decimal(UINT64_DIGITS, 0), StoredType::widenUnsigned)
-                        : int64(element, logical);
+                        : int64(element, logical, fromNanos);
             case INT96 ->
                 new StoredType(Type.TIMESTAMPTZ, toNumbers((bytes, at, length) -> {
                     long days = LittleEndian.getInt(bytes, at + Long.BYTES) - JULIAN_DAY_OF_1970;
-                    long micros = exactMicros(element, LittleEndian.getLong(bytes, at));
+                    long micros = fromNanos.applyAsLong(LittleEndian.getLong(bytes, at));
                     return Math.addExact(Math.multiplyExact(days, Times.MICROS_PER_DAY), micros);
                 }));
             case BYTE_ARRAY -> new StoredType(text ? Type.STRING : Type.BINARY);
@@ -140,13 +146,13 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
         return new DenseValues();
     }
 
-    private static StoredType int64(SchemaElement element, LogicalType logical) {
+    private static StoredType int64(SchemaElement element, LogicalType logical, LongUnaryOperator fromNanos) {
         UnaryOperator<DenseValues> fromMillis = mapNumbers(millis -> Math.multiplyExact(millis, 1000));
         if (logical.isSetTIMESTAMP()) {
             TimestampType timestamp = logical.getTIMESTAMP();
             Type type = timestamp.isAdjustedToUTC ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
             if (timestamp.unit.isSetNANOS()) {
-                return new StoredType(type, mapNumbers(nanos -> exactMicros(element, nanos)));
+                return new StoredType(type, mapNumbers(fromNanos));
             }
             return timestamp.unit.isSetMILLIS() ? new StoredType(type, fromMillis) : new StoredType(type);
         }
@@ -156,12 +162,32 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
         return new StoredType(element.converted_type == TIMESTAMP_MICROS ? Type.TIMESTAMPTZ : Type.LONG);
     }
 
-    private static long exactMicros(SchemaElement element, long nanos) {
-        if (nanos % 1000 != 0) {
-            throw new IllegalArgumentException("column " + element.name
-                    + " has a time finer than the microseconds that tables keep; round it first");
+    /** Twelve bytes hold a signed little-endian count of the unit, so that nanoseconds reach the year 9999. */
+    private static StoredType wideTimestamp(SchemaElement element, TimestampType timestamp, LongUnaryOperator fromNanos)
+            throws IOException {
+        if (element.type != org.apache.parquet.format.Type.FIXED_LEN_BYTE_ARRAY || element.type_length != 12) {
+            throw new IOException("column " + element.name
+                    + " stores a timestamp in a way that is newer than this reader;" + " save it in 64 bits");
         }
-        return nanos / 1000;
+        var nanosEach =
+                BigInteger.valueOf(timestamp.unit.isSetNANOS() ? 1 : timestamp.unit.isSetMILLIS() ? 1_000_000 : 1_000);
+        return new StoredType(
+                timestamp.isAdjustedToUTC ? Type.TIMESTAMPTZ : Type.TIMESTAMP, toNumbers((bytes, at, length) -> {
+                    BigInteger count = BigInteger.valueOf(LittleEndian.getInt(bytes, at + Long.BYTES))
+                            .shiftLeft(Long.SIZE)
+                            .add(new BigInteger(Long.toUnsignedString(LittleEndian.getLong(bytes, at))));
+                    BigInteger[] microsAndNanos =
+                            count.multiply(nanosEach).divideAndRemainder(BigInteger.valueOf(1_000));
+                    return microsAndNanos[0].longValueExact() + fromNanos.applyAsLong(microsAndNanos[1].longValue());
+                }));
+    }
+
+    private static long toMicros(SchemaElement element, long nanos, boolean cuts) {
+        if (nanos % 1000 != 0 && !cuts) {
+            throw new IllegalArgumentException(
+                    Times.tooFine("a time in column " + element.name).reason());
+        }
+        return Math.floorDiv(nanos, 1000);
     }
 
     private static StoredType decimal(SchemaElement element, Type.Decimal type) throws IOException {

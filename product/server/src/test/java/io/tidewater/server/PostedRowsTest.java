@@ -217,6 +217,53 @@ class PostedRowsTest {
     }
 
     @Test
+    void aPostThatIsInDoubtNamesTheParameterThatSettlesIt() {
+        create("name string, at timestamptz");
+        change("{'gain_columns': true}");
+
+        assertThat(csv.post(path, "ann,leeds\nbo,york\n").text()).contains("?header=false", "?header=true");
+        assertThat(csv.post(path + "?header=false", "ann,2026-03-04T10:00:00.123456789Z\n")
+                        .text())
+                .contains("cut_nanoseconds");
+        csv.post(path + "?header=false&cut_nanoseconds=true", "ann,2026-03-04T10:00:00.123456789Z\n")
+                .ok();
+
+        assertThat(first.count(table)).isEqualTo(1);
+    }
+
+    @Test
+    void aGainedDoubleRoundsNeitherAPostNorAPart() {
+        create("id long");
+        change("{'gain_columns': true}");
+        first.post(path, "{\"amount\": 0.5}").ok();
+
+        for (String to : List.of(path, "/v1/tables/" + table + "/parts")) {
+            assertThat(first.post(to, "{\"amount\": 1234567890123456.78}").text())
+                    .contains("would be rounded");
+        }
+    }
+
+    @Test
+    void noBodyWithoutRowsReplacesAny() {
+        create("id long");
+        first.post(path, "{\"id\": 1}").ok();
+        String job = "/v1/tables/" + table + "/transactions/job";
+        String handle = first.post(job + "/open", "").ok().path("handle").asText();
+        String commit = job + "/commit?replace=id%3D1&handle=" + handle;
+
+        assertThat(first.post(commit, "[]").text()).contains("has no rows");
+        assertThat(first.with("Content-Type", ARROW)
+                        .send(
+                                "POST",
+                                commit,
+                                arrowOf("", Schema.parse("id long")),
+                                HttpResponse.BodyHandlers.ofString())
+                        .body())
+                .contains("has no rows");
+        assertThat(first.count(table)).isEqualTo(1);
+    }
+
+    @Test
     void sparseRowsMayGrowToTheLimitAndNoFurther() {
         create(IntStream.range(0, 1000).mapToObj(i -> "c" + i + " long").collect(Collectors.joining(",")));
         assertThat(first.post(path, "{\"c1\":1}\n".repeat(500))
@@ -309,14 +356,13 @@ class PostedRowsTest {
         "504b0304140000080800, a zip archive",
         "425a6839314159265359, compressed with bzip2",
         "fd377a585a000004e6d6, compressed with xz",
-        "28b52ffd240a51000069, compressed with zstd",
         "504152311504151e1520, a Parquet file"
     })
     void aBodyOfAnotherKindIsNamed(String start, String kind) {
         first.createTable(table);
 
         for (Http node : List.of(first, csv, first.with("Content-Type", ARROW))) {
-            assertThat(post(node, HexFormat.of().parseHex(start)).text()).contains("bad_rows", "the body is " + kind);
+            assertThat(post(node, HexFormat.of().parseHex(start)).text()).contains("bad_rows", " is " + kind);
         }
     }
 

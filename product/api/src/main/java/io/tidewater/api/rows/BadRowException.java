@@ -40,6 +40,10 @@ public final class BadRowException extends TidewaterException {
         return reason.startsWith(ColumnNames.UNKNOWN);
     }
 
+    public boolean isOfNanoseconds() {
+        return reason.endsWith(Times.TOO_FINE);
+    }
+
     public BadRowException atRow(long index) {
         return new BadRowException(index, column, reason);
     }

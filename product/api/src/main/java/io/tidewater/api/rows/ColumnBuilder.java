@@ -21,6 +21,7 @@ public final class ColumnBuilder {
     private static final int MAX_ARRAY = Integer.MAX_VALUE - 16;
 
     private final Field field;
+    private final Rounding rounding;
     private final Layout layout;
     private final boolean hasOffsets;
     private final List<ColumnBuilder> children = new ArrayList<>();
@@ -38,14 +39,27 @@ public final class ColumnBuilder {
     private double @Nullable [] unrounded;
 
     public ColumnBuilder(Field field) {
+        this(field, Rounding.USUAL);
+    }
+
+    public ColumnBuilder(Field field, Rounding rounding) {
         this.field = field;
+        this.rounding = rounding;
         this.layout = Layout.of(field.type());
         this.hasOffsets = layout == Layout.BYTES || layout == Layout.REPEATED;
-        field.type().children().forEach(child -> children.add(new ColumnBuilder(child)));
+        field.type().children().forEach(child -> children.add(new ColumnBuilder(child, rounding)));
     }
 
     public Field field() {
         return field;
+    }
+
+    Rounding rounding() {
+        return rounding;
+    }
+
+    boolean keepsEveryDigit() {
+        return rounding.keepsEveryDigitIn(field);
     }
 
     public int size() {

@@ -43,7 +43,7 @@ public final class NewColumns {
     private @Nullable NewColumns key;
     private @Nullable NewColumns item;
     private boolean mixed;
-    private int leastScale = LEAST_SCALE;
+    private boolean wholeFiles;
     private int found;
 
     public NewColumns(Schema schema) {
@@ -65,7 +65,7 @@ public final class NewColumns {
     /** For whole files, whose decimals get the scale that they have there. */
     public static NewColumns ofFiles(Schema schema) {
         var columns = new NewColumns(schema);
-        columns.leastScale = 0;
+        columns.wholeFiles = true;
         return columns;
     }
 
@@ -125,6 +125,15 @@ public final class NewColumns {
     public void seeNumber(String text) {
         if (known == null) {
             values.seeNumber(text);
+        }
+    }
+
+    /** Takes a string of JSON. Only whole files show enough of them to prove that a column holds times. */
+    public void seeString(String text) {
+        if (known == null && top().wholeFiles) {
+            values.seeQuoted(text);
+        } else {
+            see(text);
         }
     }
 
@@ -262,7 +271,7 @@ public final class NewColumns {
     /** Null while nothing here needs a column: a null tells no type, and is lost by having none. */
     private @Nullable Type type() {
         if (seen == null && !values.isEmpty()) {
-            return widened(values.type(top().leastScale));
+            return widened(values.type(top().wholeFiles ? 0 : LEAST_SCALE));
         }
         if (seen == null) {
             return blank == null ? null : Objects.requireNonNullElse(blank.type(), Type.STRING);

@@ -5,6 +5,7 @@ import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.CharBuffer;
 
 /** Fits numbers to columns. Only a float or double column rounds, and nothing overflows. */
 final class Numbers {
@@ -73,6 +74,25 @@ final class Numbers {
             }
         }
         return value;
+    }
+
+    /** For a double that writers brought. {@code given} is the number or its text, and {@code read} what that was read as. */
+    static void refuseIfRounded(Object given, Number read) {
+        if (given instanceof Double || given instanceof Float || !Double.isFinite(read.doubleValue())) {
+            return;
+        }
+        BigDecimal digits = new BigDecimal(given.toString());
+        if (!isPrintedDouble(digits) && !isPrintedDouble(digits.stripTrailingZeros())) {
+            throw doesNotFit(given, Type.DOUBLE)
+                    .withHint("it would be rounded, and a column that the table gained keeps every digit:"
+                            + " round it first, or put such values in a decimal column");
+        }
+    }
+
+    /** A quick proof that a double keeps every digit of the characters that it was read from. */
+    static boolean isSpeltBy(double value, char[] text, int from, int to) {
+        return (to - from <= DOUBLE_DIGITS && Math.abs(value) >= Double.MIN_NORMAL)
+                || NumberOutput.toString(value, true).contentEquals(CharBuffer.wrap(text, from, to - from));
     }
 
     static boolean mayBeRoundedWhole(double value) {

@@ -117,7 +117,10 @@ public final class PlainText {
             return false;
         }
         double value = NumberInput.parseDouble(text, from, to - from, true);
-        if (kind == Type.Kind.DOUBLE && Double.isFinite(value) && !Numbers.mayBeRoundedWhole(value)) {
+        if (kind == Type.Kind.DOUBLE
+                && Double.isFinite(value)
+                && !Numbers.mayBeRoundedWhole(value)
+                && (!out.keepsEveryDigit() || Numbers.isSpeltBy(value, text, from, to))) {
             out.appendDouble(value);
             return true;
         }

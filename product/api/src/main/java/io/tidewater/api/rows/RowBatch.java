@@ -49,8 +49,13 @@ public final class RowBatch {
         return builder(schema, 0);
     }
 
+    /** The same for a writer that has asked to have nanoseconds cut, or whose table gains columns. */
+    public static RowBatchBuilder builder(Schema schema, Rounding rounding) {
+        return new RowBatchBuilder(schema, 0, rounding);
+    }
+
     public static RowBatchBuilder builder(Schema schema, int expectedRows) {
-        return new RowBatchBuilder(schema, expectedRows);
+        return new RowBatchBuilder(schema, expectedRows, Rounding.USUAL);
     }
 
     public static RowBatch empty(Schema schema) {

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBatchBuilder {
     private final Schema schema;
+    private final Rounding rounding;
     private final List<ColumnBuilder> columns = new ArrayList<>();
 
-    RowBatchBuilder(Schema schema, int expectedRows) {
+    RowBatchBuilder(Schema schema, int expectedRows, Rounding rounding) {
         this.schema = schema;
+        this.rounding = rounding;
         for (int i = 0; i < schema.size(); i++) {
-            ColumnBuilder column = new ColumnBuilder(schema.field(i));
+            ColumnBuilder column = new ColumnBuilder(schema.field(i), rounding);
             column.reserve(expectedRows);
             columns.add(column);
         }
@@ -77,7 +79,7 @@ public final class RowBatchBuilder {
     /** A builder of a later schema, which takes over the rows so far. */
     public RowBatchBuilder movedTo(Schema later) {
         RowBatch soFar = build().asGivenIn(later);
-        var next = new RowBatchBuilder(later, soFar.rowCount());
+        var next = new RowBatchBuilder(later, soFar.rowCount(), rounding);
         next.appendRange(soFar, 0, soFar.rowCount());
         return next;
     }

@@ -15,6 +15,9 @@ public final class Times {
     static final long FIRST_MICRO = FIRST_DAY * MICROS_PER_DAY;
     static final long LAST_MICRO = (LAST_DAY + 1) * MICROS_PER_DAY - 1;
 
+    static final String TOO_FINE = " has nanoseconds: round it to microseconds, or ask to have them cut"
+            + " (--cut-nanoseconds in a load, cut_nanoseconds in a post or in Python, cutNanoseconds() in Java, cut-nanoseconds in a sink)";
+
     private Times() {}
 
     public static Instant instant(long micros) {
@@ -22,7 +25,7 @@ public final class Times {
                 Math.floorDiv(micros, MICROS_PER_SECOND), Math.floorMod(micros, MICROS_PER_SECOND) * 1_000);
     }
 
-    /** Drops any nanoseconds, since that is how precise {@code Instant.now()} is on Linux. */
+    /** Drops any nanoseconds. A caller that stores the result must have dealt with them. */
     public static long micros(Instant instant) {
         long seconds = instant.getEpochSecond();
         if (seconds < FIRST_MICRO / MICROS_PER_SECOND || seconds > LAST_MICRO / MICROS_PER_SECOND) {
@@ -37,6 +40,11 @@ public final class Times {
             throw outOfRange();
         }
         return (int) days;
+    }
+
+    /** The refusal of a time that is finer than a column, in words that serve every kind of writer. */
+    public static BadRowException tooFine(String time) {
+        return new BadRowException(time + TOO_FINE);
     }
 
     public static BadRowException outOfRange() {

@@ -20,10 +20,10 @@ public final class TypeGuess {
 
     private static final Pattern UNSIGNED_EXPONENT = Pattern.compile("[eE](?=\\d)");
     private static final Pattern NOT_FINITE = Pattern.compile("NaN|nan|-?(?:Infinity|[iI]nf)");
-    private static final Pattern TIME =
-            Pattern.compile("\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d(?<time>[T ][\\d:.,]++ ?+(?<zone>.+)?)?");
-    private static final Pattern MONTH_BY_NAME =
-            Pattern.compile("(?:\\d\\d?[ -]\\p{Alpha}+[ -]|\\p{Alpha}+ \\d\\d?, )[1-9]\\d{3}");
+
+    /** A column of dates takes 2024.1.2 too, but on its own that may as well be a version number. */
+    private static final Pattern SURE_DATE =
+            Pattern.compile("(?s)(?:\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d|(?!\\d{4}).{0,30}\\p{Alpha}.{0,8}[1-9]\\d{3}).*");
 
     /** A double keeps any number of this many digits. */
     private static final int DOUBLE_DIGITS = 15;
@@ -235,15 +235,14 @@ public final class TypeGuess {
         if (NOT_FINITE.matcher(text).matches()) {
             return EnumSet.of(Kind.DOUBLE);
         }
-        Matcher time = TIME.matcher(text);
-        boolean inDigits = time.matches();
-        if (!(inDigits || MONTH_BY_NAME.matcher(text).matches()) || text.startsWith("0000") || !isTime(text)) {
+        TimeText time = SURE_DATE.matcher(text).matches() ? TimeText.read(text) : null;
+        if (time == null || time.date().getYear() == 0) {
             return Set.of();
         }
-        if (!inDigits || time.group("time") == null) {
+        if (time.time() == null) {
             return holding(Kind.DATE);
         }
-        return EnumSet.of(time.group("zone") == null ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ);
+        return EnumSet.of(time.zone() == null ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ);
     }
 
     /** Where the whole digits end in a plain number that a double keeps, or else -1. Most cells are such numbers. */
@@ -277,14 +276,5 @@ public final class TypeGuess {
             kinds.add(Kind.DOUBLE);
         }
         return kinds;
-    }
-
-    private static boolean isTime(String text) {
-        try {
-            ValueText.parse(Type.TIMESTAMPTZ, text);
-            return true;
-        } catch (BadRowException e) {
-            return false;
-        }
     }
 }

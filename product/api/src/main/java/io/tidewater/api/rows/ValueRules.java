@@ -11,7 +11,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Map;
 import java.util.UUID;
@@ -95,7 +94,7 @@ public final class ValueRules {
             return fromTime(date.atStartOfDay(), to);
         }
         if (value instanceof LocalDateTime time) {
-            return fromTime(time.truncatedTo(ChronoUnit.MICROS), to);
+            return fromTime(time, to);
         }
         return to == Kind.STRING ? value.toString() : value;
     }

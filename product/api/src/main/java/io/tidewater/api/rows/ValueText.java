@@ -5,13 +5,10 @@ import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.UUID;
@@ -26,19 +23,6 @@ public final class ValueText {
 
     private static final Pattern UUID_TEXT = Pattern.compile(
             "(\\p{XDigit}{8})(-?)(\\p{XDigit}{4})\\2(\\p{XDigit}{4})\\2(\\p{XDigit}{4})\\2(\\p{XDigit}{12})");
-    private static final Pattern DATE_TIME = Pattern.compile(
-            "(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)"
-                    + "(?:[T ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,6})0{0,3})?)? ?(Z|UTC|[-+]\\d\\d(?::?\\d\\d)?)?)?",
-            Pattern.CASE_INSENSITIVE);
-
-    private static final Pattern NANOSECONDS = Pattern.compile(":\\d\\d[.,]\\d{6}0*+[1-9]");
-
-    /** Unlike 01/02/2024, these cannot be misread. */
-    private static final DateTimeFormatter MONTH_BY_NAME = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .appendPattern("[d MMMM uuuu][d MMM uuuu][d-MMM-uuuu][MMMM d, uuuu][MMM d, uuuu]")
-            .toFormatter(Locale.ENGLISH)
-            .withResolverStyle(ResolverStyle.STRICT);
 
     private ValueText() {}
 
@@ -74,7 +58,7 @@ public final class ValueText {
                 case LIST, MAP, STRUCT -> throw new IllegalArgumentException();
             };
         } catch (IllegalArgumentException | DateTimeException e) {
-            throw new BadRowException(Lexer.show(text) + " is not a valid " + type + hint(type, text));
+            throw new BadRowException(Lexer.show(text) + " is not a valid " + type + hint(type));
         }
     }
 
@@ -83,11 +67,7 @@ public final class ValueText {
         return parse(type, text, Numbers::toDouble);
     }
 
-    private static String hint(Type type, String text) {
-        if ((type.kind() == Type.Kind.TIMESTAMP || type.kind() == Type.Kind.TIMESTAMPTZ)
-                && NANOSECONDS.matcher(text).find()) {
-            return " (it has nanoseconds: round it to microseconds)";
-        }
+    private static String hint(Type type) {
         return switch (type.kind()) {
             case BOOLEAN -> " (write true or false)";
             case INT, LONG -> " (write digits without separators)";
@@ -149,27 +129,17 @@ public final class ValueText {
             return zoned ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
         }
 
-        Matcher parts = DATE_TIME.matcher(text);
-        if (!parts.matches()) {
-            parts = match(DATE_TIME, LocalDate.parse(text, MONTH_BY_NAME).toString());
-        }
-        String fraction = parts.group(7) == null ? "" : parts.group(7);
-        int nanos = Integer.parseInt(fraction + "0".repeat(9 - fraction.length()));
-        LocalDate date = LocalDate.of(part(parts, 1), part(parts, 2), part(parts, 3));
-        LocalTime time = LocalTime.of(part(parts, 4), part(parts, 5), part(parts, 6), nanos);
-        String zone = parts.group(8);
-        if (type.kind() == Type.Kind.TIMESTAMPTZ) {
-            boolean utc = zone == null || Character.isLetter(zone.charAt(0));
-            return date.atTime(time).toInstant(utc ? ZoneOffset.UTC : ZoneOffset.of(zone));
-        }
-        if (zone != null || (type.kind() == Type.Kind.DATE && !time.equals(LocalTime.MIDNIGHT))) {
+        TimeText time = TimeText.read(text);
+        if (time == null || (!zoned && time.zone() != null)) {
             throw new IllegalArgumentException();
         }
-        return type.kind() == Type.Kind.DATE ? date : date.atTime(time);
-    }
-
-    private static int part(Matcher parts, int group) {
-        return parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group));
+        if (type.kind() != Type.Kind.DATE) {
+            return zoned ? time.instant() : time.local();
+        }
+        if (!time.local().toLocalTime().equals(LocalTime.MIDNIGHT)) {
+            throw new IllegalArgumentException();
+        }
+        return time.date();
     }
 
     private static Matcher match(Pattern pattern, String text) {

@@ -1,6 +1,7 @@
 package io.tidewater.api.rows;
 
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -125,11 +126,16 @@ public final class Values {
             case INT -> column.appendInt(Numbers.toInt((Number) value));
             case LONG -> column.appendLong(Numbers.toLong((Number) value));
             case FLOAT -> column.appendRounded(Numbers.forFloat((Number) value));
-            case DOUBLE -> column.appendDouble(Numbers.forDouble((Number) value));
+            case DOUBLE -> {
+                if (column.keepsEveryDigit()) {
+                    Numbers.refuseIfRounded(given instanceof CharSequence text ? text : value, (Number) value);
+                }
+                column.appendDouble(Numbers.forDouble((Number) value));
+            }
             case DECIMAL -> Numbers.appendDecimal(column, (Number) value);
             case DATE -> column.appendInt(Times.days((LocalDate) value));
-            case TIMESTAMP -> column.appendLong(Times.micros(((LocalDateTime) value).toInstant(ZoneOffset.UTC)));
-            case TIMESTAMPTZ -> column.appendLong(Times.micros((Instant) value));
+            case TIMESTAMP -> appendTime(column, ((LocalDateTime) value).toInstant(ZoneOffset.UTC), value);
+            case TIMESTAMPTZ -> appendTime(column, (Instant) value, value);
             case STRING -> column.appendString(value.toString());
             case BINARY -> column.appendBytes((byte[]) value);
             case UUID ->
@@ -149,10 +155,18 @@ public final class Values {
         }
     }
 
+    private static void appendTime(ColumnBuilder column, Instant time, Object shown) {
+        long micros = Times.micros(time);
+        if (time.getNano() % 1_000 != 0 && !column.rounding().cutsNanoseconds()) {
+            throw Times.tooFine(Lexer.show(shown.toString()));
+        }
+        column.appendLong(micros);
+    }
+
     /** Keys that differ as given may be the same once converted, so they are compared afterwards. */
     private static void appendEntries(ColumnBuilder map, Collection<?> entries, boolean byPosition) {
         List<Field> parts = map.field().type().children();
-        ColumnBuilder keys = new ColumnBuilder(parts.get(0));
+        ColumnBuilder keys = new ColumnBuilder(parts.get(0), map.rounding());
         for (Object entry : entries) {
             appendFields(parts, part -> part == 0 ? keys : map.child(1), pair(parts, entry), byPosition);
         }

@@ -14,6 +14,7 @@ import java.util.List;
 
 /** A table keeps a row for this long after the time in one of its columns. The column is known by its id, so no renaming can change what goes. */
 public record Retention(int fieldId, long keepMillis) {
+    private static final ZoneOffset LAST_ZONE = ZoneOffset.ofHours(-12);
     private static final Duration SHORTEST = Duration.ofSeconds(1);
     private static final Duration LONGEST = Duration.ofDays(36_500);
 
@@ -52,15 +53,15 @@ public record Retention(int fieldId, long keepMillis) {
     }
 
     /**
-     * The filter that the rows pass which have expired by then. A date expires once all of its day has, and a time without a zone is
-     * taken as UTC. A null never expires.
+     * The filter that the rows pass which have expired by then. A date expires once all of its day has. A date or a time
+     * without a zone may be local to any place, so it expires only once it has in the last zone on Earth. A null never expires.
      */
     public String expiredAt(long nowMillis, Schema schema) {
         Field column = columnIn(schema);
         Instant oldestKept = Instant.ofEpochMilli(nowMillis - keepMillis);
         Object literal = switch (column.type().kind()) {
-            case DATE -> LocalDate.ofInstant(oldestKept, ZoneOffset.UTC);
-            case TIMESTAMP -> LocalDateTime.ofInstant(oldestKept, ZoneOffset.UTC);
+            case DATE -> LocalDate.ofInstant(oldestKept, LAST_ZONE);
+            case TIMESTAMP -> LocalDateTime.ofInstant(oldestKept, LAST_ZONE);
             default -> oldestKept;
         };
         return "\"" + column.name().replace("\"", "\"\"") + "\" < '" + literal + "'";

@@ -2,6 +2,7 @@ package io.tidewater.api.table;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
@@ -44,6 +45,15 @@ public record TableDefinition(
 
     public TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
         this(name, id, tablets, schemas, partitionBy, null, TableRules.NONE);
+    }
+
+    /** Nothing records who added a column, so in a table that gains columns, all that it was not created with count as gained. */
+    public Rounding rounding() {
+        if (!rules.gainsColumns()) {
+            return Rounding.USUAL;
+        }
+        int lastChosen = schemas.get(0).highestId();
+        return new Rounding(false, id -> id > lastChosen);
     }
 
     public int schemaId() {

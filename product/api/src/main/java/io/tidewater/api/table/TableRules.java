@@ -46,16 +46,12 @@ public record TableRules(
         return Arrays.asList(Math.max(1, partitionings.size()), writersMayReplace, gainsColumns, retention, sorting);
     }
 
-    /** Those that a new table with this schema takes over. They come from a client, so each is checked against it. */
+    /**
+     * Those that a new table with this schema takes over. They come from a client, so each is checked against it. A retention is
+     * not among them: the new table may be an archive of this one, and nobody has asked to have its rows erased.
+     */
     public TableRules forNewTable(Schema schema) {
-        return new TableRules(
-                0,
-                List.of(),
-                writersMayReplace,
-                gainsColumns,
-                retention == null ? null : retention.checkedAgainst(schema),
-                sorting.forNewTable(schema),
-                null);
+        return new TableRules(0, List.of(), writersMayReplace, gainsColumns, null, sorting.forNewTable(schema), null);
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */

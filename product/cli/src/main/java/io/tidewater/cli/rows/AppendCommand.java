@@ -39,7 +39,7 @@ import picocli.CommandLine.Parameters;
         name = "append",
         header = "Append the rows of files to a table.",
         description =
-                "A file is CSV, JSON Lines, Parquet or Arrow, gzipped or not, and columns match by name."
+                "A file is CSV, JSON Lines, Parquet or Arrow, plain or compressed with gzip or zstd, and columns match by name."
                         + " All are checked to their ends before any row is sent. A pipe without --stream is sent as it is read.",
         footer = {
             "printf 'id,url\\n1,/home\\n' > clicks.csv && tidewater append web.clicks clicks.csv --stream first-load",
@@ -61,10 +61,10 @@ public final class AppendCommand extends ClientAction {
 
     @Parameters(
             index = "1..*",
-            arity = "1..*",
+            arity = "0..*",
             paramLabel = "FILE",
             description = "Files, folders or globs, or - for standard input.")
-    private List<Path> files;
+    private List<Path> files = new ArrayList<>();
 
     @Option(
             names = "--stream",
@@ -80,18 +80,27 @@ public final class AppendCommand extends ClientAction {
     private boolean atomic;
 
     @Mixin
+    private Producer producer;
+
+    @Mixin
     private InputFlags inputFlags;
 
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
+        if (files.isEmpty() && !producer.isGiven()) {
+            throw badUsage("give a FILE, - for standard input, or --command");
+        }
         String name = stream != null ? stream : "append-" + UUID.randomUUID();
         try (var lastWord = new LastWord(terminal, "Stopped before any row was sent.");
                 var kept = new KeptBatches(KeptBatches.roomHere())) {
             var notes = new Notes(terminal);
-            List<Input> inputs = Input.allOf(files, inputFlags, terminal, notes);
+            List<Input> inputs = producer.orFiles(files, inputFlags, terminal, notes);
+            if (atomic) {
+                inputs.forEach(Input::refuseIfEndIsUnknown);
+            }
 
-            TableDefinition definition = GainedColumns.of(session.describe(table), inputs, session, notes);
-            notes.ofIdleFolders(inputs, definition.schema());
+            TableDefinition definition = GainedColumns.of(
+                    session.describe(table), inputs, new LoadedFolders(files, inputs, inputFlags), session, notes);
 
             var run = new Run(definition, name, session, terminal, lastWord);
             refuseNameOfTheOtherKind(session);
@@ -200,7 +209,7 @@ public final class AppendCommand extends ClientAction {
                 }
                 return "No rows went in.";
             });
-            long rows = load.send(out.table(), out::appendEncoded);
+            long rows = load.send(out.table(), out::appendEncoded, _ -> {});
             lastWord.set(() -> "Every row went in, or none. They did if `"
                     + cluster.commandLine("transaction", "open", table, name) + "` shows a commit.");
             session.await(out.commit(fingerprint));
@@ -300,6 +309,7 @@ public final class AppendCommand extends ClientAction {
     private String resumeCommand(String name) {
         var words = new ArrayList<Object>(List.of("append", table));
         words.addAll(files);
+        words.addAll(producer.asWords());
         words.addAll(List.of("--stream", name));
         words.addAll(inputFlags.asWords());
         return cluster.commandLine(words.toArray());

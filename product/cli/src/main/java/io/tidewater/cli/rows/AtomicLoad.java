@@ -16,16 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Files whose rows go into one commit. They are read once, since a bad row found midway leaves nothing stored. */
 record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal terminal) {
-    /** The definition to load in. */
-    TableDefinition prepare(TableDefinition known) throws IOException {
-        TableDefinition table = GainedColumns.of(known, inputs, session, notes);
-        notes.ofIdleFolders(inputs, table.schema());
-        return table;
-    }
-
     /** A load in the names that a handle knows would ignore such a folder, and leave its column null. */
     void refuseFoldersOfLaterNames(TableDefinition known, TableDefinition now, BooleanSupplier isRepeat) {
         var since = new SchemaHistory(now.history().schemas().subList(known.schemaId(), now.schemaId() + 1));
@@ -41,11 +35,14 @@ record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal ter
         }
     }
 
-    /** Gives every row to a transaction or a part, and returns their count. */
-    long send(TableDefinition table, BiFunction<Schema, byte[], CompletableFuture<Void>> writer) throws IOException {
+    /** Gives every row to a transaction or a part, and returns their count. {@code ifEmpty} hears of each input that has none. */
+    long send(
+            TableDefinition table, BiFunction<Schema, byte[], CompletableFuture<Void>> writer, Consumer<Input> ifEmpty)
+            throws IOException {
         var bar = new ProgressBar(terminal, "Staging", 0);
         var rows = new AtomicLong();
         for (Input input : inputs) {
+            long before = rows.get();
             Optional<PinnedFile> file = input.isPipe() ? Optional.empty() : Optional.of(input.pin());
             Load.read(input, inputs.size() == 1, table, 0, batch -> {
                 session.await(writer.apply(batch.schema(), batch.bytes()));
@@ -53,6 +50,9 @@ record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal ter
             });
             input.refuseUnendedLine();
             input.noteSkippedRows();
+            if (rows.get() == before) {
+                ifEmpty.accept(input);
+            }
             if (file.isPresent()) {
                 file.get().checkContents();
             }

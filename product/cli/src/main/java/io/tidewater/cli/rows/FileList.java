@@ -2,7 +2,7 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.formats.Gunzip;
+import io.tidewater.formats.Compression;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystemLoopException;
@@ -39,7 +39,7 @@ final class FileList {
 
     /** What copiers, compressors, downloaders and editors add to the name of a file for their own copy of it. */
     private static final Pattern COPY = Pattern.compile(
-            "(?<=.)(\\.(_COPYING_|tmp|temp|part|partial|filepart|crdownload|inprogress|bak|orig|gz|gzip)|~)+$",
+            "(?<=.)(\\.(_COPYING_|tmp|temp|part|partial|filepart|crdownload|inprogress|bak|orig|gz|gzip|zst|zstd)|~)+$",
             Pattern.CASE_INSENSITIVE);
 
     /** What they add where a name is taken, as in {@code x (1).csv}. Such a file may as well be the next of a series. */
@@ -124,13 +124,13 @@ final class FileList {
         }
     }
 
-    /** Groups files by so many of their first bytes, once gunzipped. */
+    /** Groups files by so many of their first bytes, once decompressed. */
     private static Collection<List<Path>> withEqual(long bytes, List<Path> files) throws IOException {
         var groups = new LinkedHashMap<String, List<Path>>();
         for (Path file : files.size() > 1 ? files : List.<Path>of()) {
             MessageDigest digest = Fingerprint.newDigest();
             try (InputStream stored = Files.newInputStream(file);
-                    InputStream in = Gunzip.ifGzipped(stored)) {
+                    InputStream in = Compression.plain(stored)) {
                 for (long left = bytes; left > 0; left -= FIRST_BYTES) {
                     byte[] block = in.readNBytes(FIRST_BYTES);
                     if (block.length == 0) {

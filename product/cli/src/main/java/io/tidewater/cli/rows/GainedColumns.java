@@ -17,16 +17,24 @@ final class GainedColumns {
     private GainedColumns() {}
 
     /** The definition to load in. Every row is checked first, so that files which will be refused add no column. */
-    static TableDefinition of(TableDefinition table, List<Input> inputs, Session session, Notes notes)
+    static TableDefinition of(
+            TableDefinition table, List<Input> inputs, LoadedFolders folders, Session session, Notes notes)
             throws IOException {
-        if (!table.rules().gainsColumns()) {
-            return table;
-        }
+        TableDefinition result = table.rules().gainsColumns() ? gain(table, inputs, folders, session, notes) : table;
+        folders.refuseIfLost(result);
+        notes.ofIdleFolders(inputs, result.schema());
+        return result;
+    }
+
+    private static TableDefinition gain(
+            TableDefinition table, List<Input> inputs, LoadedFolders folders, Session session, Notes notes)
+            throws IOException {
         var found = NewColumns.ofFiles(table.schema());
         var unread = new LinkedHashMap<Input, TidewaterException>();
         for (Input input : inputs) {
             input.show(table.schema(), found).ifPresent(why -> unread.put(input, why));
         }
+        folders.show(table, found);
         Schema ofTheOthers = found.result().orElse(null);
         for (var each : unread.entrySet()) {
             // A header such as 2023 is known for one once another file has brought that column.

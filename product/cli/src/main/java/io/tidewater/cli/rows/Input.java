@@ -8,11 +8,10 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.formats.Compression;
 import io.tidewater.formats.FileFormat;
-import io.tidewater.formats.Gunzip;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.EmptyInputException;
-import io.tidewater.formats.batch.EpochUnit;
 import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.batch.SendableBatches;
 import io.tidewater.formats.batch.SendableBatches.Encoded;
@@ -56,35 +55,47 @@ public final class Input {
     private final Terminal terminal;
     private final FolderValues folders;
     private final Notes notes;
-    private final @Nullable EpochUnit epochUnit;
+    private final Reading reading;
     private final boolean isPart;
     private final boolean hasNothing;
+    private final boolean mayBeCut;
+    private final boolean isProduced;
     private @Nullable Path file;
     private @Nullable PinnedFile pinned;
     private @Nullable UnendedLine unendedLine;
+    private boolean hasSchema;
     private boolean hasRowsOfSpaces;
     private long skippedRows;
     private long firstSkippedLine;
 
     /** @param isPart whether it is one of several files, or was found in a folder, so that it may well be empty */
     public Input(String name, boolean isPart, InputFlags flags, Terminal terminal, Notes notes) throws IOException {
-        if (Files.isDirectory(Path.of(name))) {
+        this(name, null, isPart, flags, terminal, notes);
+    }
+
+    /** @param produced the whole output of a command that has succeeded, if that is the input */
+    Input(String name, @Nullable Path produced, boolean isPart, InputFlags flags, Terminal terminal, Notes notes)
+            throws IOException {
+        if (produced == null && Files.isDirectory(Path.of(name))) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, name + " is a directory: name one file");
         }
         this.name = name;
         this.terminal = terminal;
         this.notes = notes;
-        this.epochUnit = flags.epochUnit();
-        this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
-        if (file != null && name.matches("(?is).*\\.gz") && Files.size(file) == 0) {
+        this.reading = flags.reading(notes);
+        this.isProduced = produced != null;
+        this.file = produced != null
+                ? produced
+                : !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
+        if (file != null && !Compression.plainName(name).equals(name) && Files.size(file) == 0) {
             throw new TidewaterException(
-                    ErrorCode.BAD_ROWS, name + ": the gzipped input is cut short: it has no bytes");
+                    ErrorCode.BAD_ROWS, name + ": the compressed input is cut short: it has no bytes");
         }
-        this.folders = file == null ? new FolderValues(List.of()) : Links.valuesOf(file);
+        this.folders = file == null || isProduced ? new FolderValues(List.of()) : Links.valuesOf(file);
         this.isPart = isPart && file != null;
         this.hasNothing = isPart && file != null && hasNothing(file);
         this.streamed = hasNothing ? Optional.empty() : flags.streamedFormatOf(name, file);
-        boolean mayBeCut = file == null && !(name.equals(STDIN) && terminal.inIsAFile());
+        this.mayBeCut = file == null && !(name.equals(STDIN) && terminal.inIsAFile());
         this.csv = flags.csvOptions(
                 name,
                 new EmptyRows.Skipped(this::skipped, () -> hasRowsOfSpaces = true),
@@ -124,7 +135,7 @@ public final class Input {
         }
         try {
             var found = new AtomicBoolean();
-            read(schema, new Reading(folders.defaultsFor(schema), epochUnit, _ -> {}), 0, _ -> found.set(true));
+            read(schema, reading.withDefaults(folders.defaultsFor(schema)).withNotes(_ -> {}), 0, _ -> found.set(true));
             return found.get();
         } catch (TidewaterException e) {
             return !(e instanceof EmptyInputException);
@@ -141,7 +152,7 @@ public final class Input {
 
     /** The folders around it that would give a value to the table, had its path been spelt with them. */
     List<String> unnamedFolders(Schema table) {
-        if (file == null) {
+        if (file == null || isProduced) {
             return List.of();
         }
         Schema unfilled = new Schema(table.fields().stream()
@@ -157,8 +168,8 @@ public final class Input {
 
     private void refuseSeries(Predicate<String> isColumn) throws IOException {
         if (streamed.equals(Optional.of(FileFormat.JSONL))) {
-            try (InputStream in = Channels.newInputStream(openOnDisk())) {
-                PandasSeries.refuse(Gunzip.ifGzipped(in), isColumn);
+            try (InputStream in = plain(Channels.newInputStream(openOnDisk()))) {
+                PandasSeries.refuse(in, isColumn);
             }
         }
     }
@@ -169,11 +180,11 @@ public final class Input {
         try {
             refuseSeries(column -> table.indexOf(column) >= 0);
             if (streamed.isPresent()) {
-                try (InputStream in = open()) {
-                    streamed.get().show(in, table, csv.ofWholeInput(), notes, columns);
+                try (InputStream in = plain(open())) {
+                    streamed.get().show(in, table, csv.ofWholeInput(), reading, columns);
                 }
             } else if (!hasNothing) {
-                try (LocalParquetFile parquet = openParquet()) {
+                try (LocalParquetFile parquet = openParquet(true)) {
                     rowsOf(parquet).show(table, notes, columns);
                 }
             }
@@ -187,11 +198,11 @@ public final class Input {
 
     private Schema ownSchema() throws IOException {
         if (streamed.isPresent()) {
-            try (InputStream in = open()) {
-                return streamed.get().inferSchema(in, csv.ofWholeInput(), notes);
+            try (InputStream in = plain(open())) {
+                return streamed.get().inferSchema(in, csv.ofWholeInput(), reading);
             }
         }
-        try (LocalParquetFile parquet = openParquet()) {
+        try (LocalParquetFile parquet = openParquet(true)) {
             return UnnamedIndex.without(rowsOf(parquet).schema(), notes);
         }
     }
@@ -216,9 +227,11 @@ public final class Input {
             if (hasNothing) {
                 throw new EmptyInputException("a column's name");
             }
-            read(table.schema(), new Reading(folders.defaultsFor(table.history()), epochUnit, notes), skip, sink);
+            Reading how = reading.into(table);
+            read(table.schema(), how.withDefaults(folders.defaultsFor(table.history(), how.rounding())), skip, sink);
+            hasSchema = !streamed.equals(Optional.of(FileFormat.JSONL)) && !Boolean.FALSE.equals(csv.header());
         } catch (EmptyInputException e) {
-            if (isPart) {
+            if (isPart || isProduced) {
                 notes.accept(name + " is empty");
             } else if (unendedLine == null) {
                 throw e;
@@ -226,17 +239,17 @@ public final class Input {
         }
     }
 
-    private void read(Schema table, Reading reading, long skip, Consumer<Encoded> sink) throws IOException {
+    private void read(Schema table, Reading how, long skip, Consumer<Encoded> sink) throws IOException {
         if (streamed.isPresent()) {
-            try (InputStream in = open()) {
-                drain(streamed.get().reader(in, table, csv, reading), skip, sink);
+            try (InputStream in = plain(open())) {
+                drain(streamed.get().reader(in, table, csv, how), skip, sink);
             }
         } else {
-            try (LocalParquetFile parquet = openParquet()) {
-                try (InputStream bytes = new BufferedInputStream(Gunzip.ifGzipped(open()))) {
+            try (LocalParquetFile parquet = openParquet(how.rounding().cutsNanoseconds())) {
+                try (InputStream bytes = new BufferedInputStream(plain(open()))) {
                     JoinedFiles.refuse(bytes::read, "PAR1", parquet.unlistedBytes());
                 }
-                drain(rowsOf(parquet).convertedTo(table, reading), skip, sink);
+                drain(rowsOf(parquet).convertedTo(table, how), skip, sink);
             }
         }
     }
@@ -246,26 +259,24 @@ public final class Input {
         return Optional.ofNullable(unendedLine);
     }
 
-    /** An empty Arrow or Parquet file still has a schema. */
-    boolean isNamedAsNeverEmpty() {
-        return InputFlags.isNamedParquet(name) || FileFormat.ofFileName(name).equals(Optional.of(FileFormat.ARROW));
+    /** For a commit, which no later look at the producer's status could take back. Arrow and Parquet mark their own ends. */
+    void refuseIfEndIsUnknown() {
+        if (mayBeCut && streamed.filter(format -> format != FileFormat.ARROW).isPresent()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "CSV or JSON from a pipe is not committed, since a producer that dies between rows looks like the end of"
+                            + " the input. Give the producer as --command 'PRODUCER', which commits only if it exits with 0, or give a file");
+        }
     }
 
-    /** A failed export leaves no bytes, or gzips none. A pipe is kept on disk. */
-    void refuseIfNeverWritten() throws IOException {
-        boolean hasNoBytes;
-        try (InputStream in = Channels.newInputStream(openOnDisk())) {
-            hasNoBytes = Gunzip.ifGzipped(in).read() < 0;
-        } catch (TidewaterException leftToTheLoad) {
-            return;
-        }
-        if (hasNoBytes) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_ROWS,
-                    (name.equals(STDIN) ? "the input" : name)
-                            + " has no bytes, so its writer may have died, and this run changed nothing."
-                            + " Write it again, or leave it out if it should have no rows");
-        }
+    /** Whether something shows that its writer meant it to be empty, if the last read gave no row: a header, a schema or an exit status. */
+    boolean isEmptyOnPurpose() {
+        return hasSchema || isProduced;
+    }
+
+    /** How a message calls it. */
+    String title() {
+        return name.equals(STDIN) ? "the input" : name;
     }
 
     /** For a load that stores all of its rows or none. */
@@ -280,7 +291,7 @@ public final class Input {
     }
 
     String describe(UnendedLine last) {
-        return "line " + last.line() + ", the last of " + (name.equals(STDIN) ? "the input" : name)
+        return "line " + last.line() + ", the last of " + title()
                 + ", has no line break, so it may be half a row from a producer that died";
     }
 
@@ -326,10 +337,19 @@ public final class Input {
         return name.equals(STDIN) ? terminal.in() : Files.newInputStream(Path.of(name));
     }
 
-    private LocalParquetFile openParquet() throws IOException {
-        try (InputStream bytes = Channels.newInputStream(openOnDisk())) {
-            InputStream in = Gunzip.ifGzipped(bytes);
-            return LocalParquetFile.open(name, in instanceof Gunzip ? Spool.of(in) : openOnDisk());
+    private static InputStream plain(InputStream stored) throws IOException {
+        try {
+            return Compression.plain(stored);
+        } catch (IOException | RuntimeException e) {
+            stored.close();
+            throw e;
+        }
+    }
+
+    private LocalParquetFile openParquet(boolean cutsNanoseconds) throws IOException {
+        try (InputStream in = plain(Channels.newInputStream(openOnDisk()))) {
+            return LocalParquetFile.open(
+                    name, Compression.decompresses(in) ? Spool.of(in) : openOnDisk(), cutsNanoseconds);
         }
     }
 

@@ -2,11 +2,18 @@ package io.tidewater.cli.rows;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidewater.api.rows.Rounding;
+import io.tidewater.formats.Compression;
 import io.tidewater.formats.FileFormat;
+import io.tidewater.formats.batch.Defaults;
 import io.tidewater.formats.batch.EpochUnit;
+import io.tidewater.formats.batch.FrameIndex;
+import io.tidewater.formats.batch.Reading;
+import io.tidewater.formats.batch.Reading.BinarySpelling;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.Quoting;
+import io.tidewater.formats.csv.CsvOptions.Separator;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.csv.Notation;
 import io.tidewater.formats.csv.Notation.DateOrder;
@@ -17,6 +24,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -56,6 +64,19 @@ public final class InputFlags {
     @Option(names = "--skip-lines", paramLabel = "N", description = "CSV: pass over this many lines above the header.")
     private @Nullable Integer skipLines;
 
+    @Option(
+            names = "--header",
+            negatable = true,
+            description =
+                    "CSV: whether the first line names the columns. Without one, a row has the table's columns in order.")
+    private @Nullable Boolean header;
+
+    @Option(names = "--separator", paramLabel = "NAME", description = "CSV: comma, semicolon, tab or bar.")
+    private @Nullable Separator separator;
+
+    @Option(names = "--null", paramLabel = "TEXT", description = "CSV: an unquoted value that is null in every column.")
+    private @Nullable String nullText;
+
     @Option(names = "--encoding", paramLabel = "NAME", description = "CSV: such as windows-1252. Default: UTF-8.")
     private @Nullable Charset encoding;
 
@@ -74,7 +95,8 @@ public final class InputFlags {
     @Option(
             names = "--quoting",
             paramLabel = "RULE",
-            description = "CSV: csv if double quotes enclose values, or none if they are plain text.")
+            description =
+                    "CSV: csv if double quotes enclose values, none if they are plain text, or backslash for a database's text export.")
     private @Nullable Quoting quoting;
 
     @Option(names = "--keep-empty-rows", description = "CSV: store a row of empty cells as nulls. Default: skip it.")
@@ -87,13 +109,47 @@ public final class InputFlags {
     private @Nullable EpochUnit epochUnit;
 
     @Option(
+            names = "--binary",
+            paramLabel = "SPELLING",
+            description = "CSV and JSON: hex or base64, for binary columns.")
+    private @Nullable BinarySpelling binary;
+
+    @Option(
+            names = "--index",
+            paramLabel = "COLUMN|drop",
+            description = "JSON: the column for the index of a pandas frame, or drop to leave the index out.")
+    private @Nullable String index;
+
+    @Option(names = "--cut-nanoseconds", description = "Cut times to microseconds. Default: refuse a finer one.")
+    private boolean cutNanoseconds;
+
+    @Option(
+            names = "--ignore-folder",
+            paramLabel = "NAME",
+            description = "Leave out the values of folders such as NAME=x, for which the table has no column.")
+    private List<String> ignoredFolders = new ArrayList<>();
+
+    @Option(
             names = UNENDED_FLAG,
             description = "CSV from a pipe: take a last line that has no line break for a whole row. Default: fail.")
     private boolean allowUnendedLine;
 
-    @Nullable
-    EpochUnit epochUnit() {
-        return epochUnit;
+    Reading reading(Consumer<String> notes) {
+        return new Reading(
+                Defaults.NONE,
+                epochUnit,
+                binary,
+                FrameIndex.parse(index),
+                Rounding.USUAL.cuttingNanoseconds(cutNanoseconds),
+                notes);
+    }
+
+    boolean saysFormat() {
+        return format != null;
+    }
+
+    boolean ignoresFolder(String name) {
+        return ignoredFolders.contains(name);
     }
 
     /** Nothing for Parquet, which is read from its end and so cannot be streamed. */
@@ -102,9 +158,12 @@ public final class InputFlags {
         if (!csvWords().isEmpty() && !chosen.equals(Optional.of(FileFormat.CSV))) {
             throw badUsage(csvWords().getFirst() + " is only for CSV");
         }
-        if (epochUnit != null
+        if (index != null && !chosen.equals(Optional.of(FileFormat.JSONL))) {
+            throw badUsage("--index is only for JSON");
+        }
+        if ((epochUnit != null || binary != null)
                 && chosen.filter(format -> format != FileFormat.ARROW).isEmpty()) {
-            throw badUsage("--epoch-unit is only for CSV and JSON");
+            throw badUsage((epochUnit != null ? "--epoch-unit" : "--binary") + " is only for CSV and JSON");
         }
         return chosen;
     }
@@ -117,24 +176,35 @@ public final class InputFlags {
         return new CsvOptions(
                 requireNonNullElse(encoding, CsvOptions.DEFAULTS.encoding()),
                 requireNonNullElse(skipLines, 0),
+                header,
+                separator,
                 new Notation(dateOrder, decimalMark),
                 quoting,
-                CsvOptions.separatorNamedBy(fileName),
-                CsvOptions.isNamedBySpark(fileName),
+                nullText,
                 keepEmptyRows ? new EmptyRows.Kept() : byDefault,
-                allowUnendedLine ? null : unendedLine);
+                CsvOptions.Origin.ofFile(Compression.plainName(fileName), allowUnendedLine ? null : unendedLine));
     }
 
     /** The flags that were given, as they would be typed again. */
     List<String> asWords() {
-        return Stream.of(wordsOf("--format", format), rowWords().stream(), flag(UNENDED_FLAG, allowUnendedLine))
+        return Stream.of(
+                        wordsOf("--format", format),
+                        rowWords().stream(),
+                        ignoredFolders.stream().flatMap(name -> Stream.of("--ignore-folder", name)),
+                        flag(UNENDED_FLAG, allowUnendedLine))
                 .flatMap(words -> words)
                 .toList();
     }
 
     /** Those of them that change which rows a file stands for. */
     List<String> rowWords() {
-        return Stream.concat(csvWords().stream(), wordsOf("--epoch-unit", epochUnit))
+        return Stream.of(
+                        csvWords().stream(),
+                        wordsOf("--epoch-unit", epochUnit),
+                        wordsOf("--binary", binary),
+                        wordsOf("--index", index),
+                        flag("--cut-nanoseconds", cutNanoseconds))
+                .flatMap(words -> words)
                 .toList();
     }
 
@@ -144,6 +214,8 @@ public final class InputFlags {
                         wordsOf("--date-order", dateOrder),
                         wordsOf("--decimal-mark", decimalMark),
                         wordsOf("--epoch-unit", epochUnit),
+                        wordsOf("--binary", binary),
+                        flag("--cut-nanoseconds", cutNanoseconds),
                         flag("--keep-empty-rows", keepEmptyRows))
                 .flatMap(words -> words)
                 .toList();
@@ -157,6 +229,10 @@ public final class InputFlags {
                         wordsOf("--date-order", dateOrder),
                         wordsOf("--decimal-mark", decimalMark),
                         wordsOf("--quoting", quoting),
+                        flag("--header", Boolean.TRUE.equals(header)),
+                        flag("--no-header", Boolean.FALSE.equals(header)),
+                        wordsOf("--separator", separator),
+                        wordsOf("--null", nullText),
                         flag("--keep-empty-rows", keepEmptyRows))
                 .flatMap(words -> words)
                 .toList();
@@ -175,13 +251,16 @@ public final class InputFlags {
     }
 
     static boolean isNamedParquet(String fileName) {
-        return fileName.matches("(?is).*\\.(parquet|parq|pq)(\\.gz)?");
+        return Compression.plainName(fileName).matches("(?is).*\\.(parquet|parq|pq)");
     }
 
     /** Hive and Athena give their Parquet files no extension. The byte after the magic opens a page's header. */
     private static boolean isParquet(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
-            return new String(in.readNBytes(5), StandardCharsets.ISO_8859_1).equals("PAR1\u0015");
+            byte[] start = in.readNBytes(16);
+            // The name of an archive says no format either, and --format would not help.
+            Compression.refuseUnreadKinds(start);
+            return new String(start, StandardCharsets.ISO_8859_1).startsWith("PAR1\u0015");
         }
     }
 
@@ -194,6 +273,10 @@ public final class InputFlags {
     }
 
     static Stream<String> wordsOf(String flag, @Nullable Object value) {
-        return value == null ? Stream.of() : Stream.of(flag, value.toString().toLowerCase(Locale.ROOT));
+        return value == null
+                ? Stream.of()
+                : Stream.of(
+                        flag,
+                        value instanceof String text ? text : value.toString().toLowerCase(Locale.ROOT));
     }
 }

@@ -90,18 +90,21 @@ public final class TransactionCommand implements Group {
         @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
         private TableName table;
 
-        @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = FILES)
-        private List<Path> files;
+        @Parameters(index = "1..*", arity = "0..*", paramLabel = "FILE", description = FILES)
+        private List<Path> files = new ArrayList<>();
 
         @Mixin
-        private InputFlags inputFlags;
+        private TransactionInputs inputs;
 
         @Override
         protected Exit run(Session session, Terminal terminal) throws IOException {
-            AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-            TableDefinition definition = load.prepare(session.describe(table));
+            if (files.isEmpty() && !inputs.hasCommand()) {
+                throw badUsage("give a FILE, - for standard input, or --command");
+            }
+            AtomicLoad load = inputs.load(files, session, terminal);
+            TableDefinition definition = inputs.prepare(session.describe(table), files, load);
             PartWriter out = session.transactions().stage(definition);
-            long rows = load.send(out.table(), out::appendEncoded);
+            long rows = load.send(out.table(), out::appendEncoded, empty -> inputs.checkEmpty(empty, false));
             String part = session.await(out.finish()).toString();
             return report(terminal, new Staged(part, rows), part);
         }
@@ -155,14 +158,14 @@ public final class TransactionCommand implements Group {
         private Consent consent;
 
         @Mixin
-        private InputFlags inputFlags;
+        private TransactionInputs inputs;
 
         @Override
         protected Exit run(Session session, Terminal terminal) throws IOException {
-            if (noRows != (files.isEmpty() && parts.isEmpty())) {
+            if (noRows != (files.isEmpty() && parts.isEmpty() && !inputs.hasCommand())) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST,
-                        "give either rows (files, - for standard input, or --part) or --no-rows to store only the cursor");
+                        "give either rows (files, --command or --part) or --no-rows to store only the cursor");
             }
             var writer = WriterHandle.parse(handle);
             var next = CommitHandle.parse(writer.right());
@@ -188,26 +191,21 @@ public final class TransactionCommand implements Group {
                     return Exit.DONE;
                 }
             }
-            AtomicLoad load = loadOf(files, inputFlags, session, terminal);
-            // A lone input without rows is refused below.
-            if (replace != null && load.inputs().size() + staged.size() > 1) {
-                for (Input input : load.inputs()) {
-                    input.refuseIfNeverWritten();
-                }
-            }
+            AtomicLoad load = inputs.load(files, session, terminal);
+            load.inputs().forEach(Input::refuseIfEndIsUnknown);
             // A number that is used can store nothing more, and only the node can tell whether this repeats it.
             load.refuseFoldersOfLaterNames(
                     known,
                     now,
                     () -> session.await(session.transactions().list(of.table)).stream()
                             .anyMatch(each -> each.name().equals(of.name) && each.commits() >= next.number()));
-            TableDefinition definition = load.prepare(known);
+            TableDefinition definition = inputs.prepare(known, files, load);
             TransactionWriter out = session.transactions().resume(definition, of.name, next);
-            long rows = load.send(out.table(), out::appendEncoded);
-            if (replace != null && !noRows && rows == 0 && staged.stream().allMatch(part -> part.batches() == 0)) {
+            long rows = load.send(out.table(), out::appendEncoded, empty -> inputs.checkEmpty(empty, replace != null));
+            if (replace != null && !inputs.allowsEmpty() && staged.stream().anyMatch(part -> part.batches() == 0)) {
                 throw new TidewaterException(
                         ErrorCode.BAD_ROWS,
-                        "the input has no rows, so this run replaced nothing. To remove the rows that pass the filter and store none, give --no-rows in its place");
+                        "a part has no rows, so its writer may have died, and this run replaced nothing. If it should have none, give --allow-empty");
             }
             long number = session.await(out.commit(cursor, staged, replace, read));
             return report(
@@ -218,18 +216,6 @@ public final class TransactionCommand implements Group {
                             + (staged.isEmpty() ? "" : " and " + Words.counted(staged.size(), "part")) + " to "
                             + of.table + ", as commit " + number + ".");
         }
-    }
-
-    private static AtomicLoad loadOf(List<Path> files, InputFlags flags, Session session, Terminal terminal)
-            throws IOException {
-        var notes = new Notes(terminal);
-        List<Input> inputs = Input.allOf(files, flags, terminal, notes);
-        for (Input input : inputs) {
-            if (input.isNamedAsNeverEmpty() && !input.isPipe()) {
-                input.refuseIfNeverWritten();
-            }
-        }
-        return new AtomicLoad(inputs, notes, session, terminal);
     }
 
     @Command(

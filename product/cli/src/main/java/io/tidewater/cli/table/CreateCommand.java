@@ -2,6 +2,7 @@ package io.tidewater.cli.table;
 
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
@@ -34,7 +35,7 @@ import picocli.CommandLine.Parameters;
                 + " binary, uuid, list<T>, map<K,V>, struct<name T, ...>.",
         footer = {
             "tidewater table create web.visits --columns 'id long not null, at timestamptz' --partition-by 'day(at)'",
-            "printf 'zip,town\\n00501,Holtsville\\n' > towns.csv && tidewater table create geo.towns --like towns.csv"
+            "printf 'zip,town\\n00501,Holtsville\\n' > towns.csv && tidewater table create geo.towns --like towns.csv --header"
         })
 final class CreateCommand extends ClientAction {
     @Parameters(paramLabel = "TABLE", description = "namespace.name")
@@ -47,7 +48,7 @@ final class CreateCommand extends ClientAction {
             names = "--like",
             paramLabel = "FILE|TABLE",
             description =
-                    "Take the columns from a file, or all but the rows and writers from a table. A file of that name comes first.")
+                    "Take the columns from a file, or all but the rows, writers and retention from a table. A file of that name comes first.")
     private @Nullable Path like;
 
     @Option(
@@ -90,6 +91,12 @@ final class CreateCommand extends ClientAction {
             List<String> transforms, Session session, Terminal terminal) throws IOException {
         if (like != null && columns == null && !Files.exists(like) && TableName.isValid(like.toString())) {
             TableDefinition model = describe(TableName.parse(like.toString()), session);
+            Retention retention = model.rules().retention();
+            if (retention != null) {
+                terminal.note("The retention of " + model.name()
+                        + " is not copied. To set it, run `tidewater table retention " + table + " "
+                        + retention.namedIn(model.schema()).asFlags() + "`.");
+            }
             return () -> session.tables().createLike(table, model, tablets, transforms.isEmpty() ? null : transforms);
         }
         Schema schema = schema(terminal);

@@ -2,6 +2,7 @@ package io.tidewater.client.stream;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
@@ -20,18 +21,25 @@ public final class NamedRows {
      * {@code bring} is given the columns that the rows bring, and gives the schema to write in. {@code others} is read
      * whenever a row has a new column, so that they too decide its type.
      */
-    public NamedRows(Iterable<? extends Map<String, ?>> others, Schema schema, UnaryOperator<Schema> bring) {
+    public NamedRows(
+            Iterable<? extends Map<String, ?>> others, Schema schema, Rounding rounding, UnaryOperator<Schema> bring) {
         this.others = others;
         this.bring = bring;
-        this.builder = RowBatch.builder(schema);
+        this.builder = RowBatch.builder(schema, rounding);
     }
 
-    /** Adds the next of the rows, or gives what is wrong with it. */
+    /**
+     * Adds the next of the rows, or gives what is wrong with it. It throws for nanoseconds instead, because nearly every {@code
+     * Instant.now()} has them, and a handler of rejected rows would set all of a job's rows aside.
+     */
     public Optional<BadRowException> add(Map<String, ?> row) {
         try {
             builder.addRow(row);
             return Optional.empty();
         } catch (BadRowException bad) {
+            if (bad.isOfNanoseconds()) {
+                throw bad.atRow(-1);
+            }
             if (askedInVain || !bad.isOfUnknownColumn()) {
                 return Optional.of(bad);
             }

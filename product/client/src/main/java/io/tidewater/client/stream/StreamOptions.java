@@ -11,8 +11,9 @@ import java.util.Map;
  * @param epoch a number that rises with each attempt of a job, so that a zombie cannot reopen its successor's stream; 0
  *     for none
  * @param bufferBytes how much may wait for acknowledgement before appends block or are refused
+ * @param cutsNanoseconds whether a time is cut to microseconds instead of being refused
  */
-public record StreamOptions(long epoch, long bufferBytes, RejectedRows onRejected) {
+public record StreamOptions(long epoch, long bufferBytes, RejectedRows onRejected, boolean cutsNanoseconds) {
     /** Decides about a row that does not fit the table, on the appending thread and before its batch is sent. */
     @FunctionalInterface
     public interface RejectedRows {
@@ -36,18 +37,22 @@ public record StreamOptions(long epoch, long bufferBytes, RejectedRows onRejecte
 
     /** The buffer holds several seconds of a busy writer, which rides out a change of owner. */
     public static StreamOptions defaults() {
-        return new StreamOptions(0, 64 << 20, RejectedRows.FAIL);
+        return new StreamOptions(0, 64 << 20, RejectedRows.FAIL, false);
     }
 
     public StreamOptions withEpoch(long writerEpoch) {
-        return new StreamOptions(writerEpoch, bufferBytes, onRejected);
+        return new StreamOptions(writerEpoch, bufferBytes, onRejected, cutsNanoseconds);
     }
 
     public StreamOptions withBufferBytes(long bytes) {
-        return new StreamOptions(epoch, bytes, onRejected);
+        return new StreamOptions(epoch, bytes, onRejected, cutsNanoseconds);
     }
 
     public StreamOptions withOnRejected(RejectedRows handler) {
-        return new StreamOptions(epoch, bufferBytes, handler);
+        return new StreamOptions(epoch, bufferBytes, handler, cutsNanoseconds);
+    }
+
+    public StreamOptions cutNanoseconds() {
+        return new StreamOptions(epoch, bufferBytes, onRejected, true);
     }
 }

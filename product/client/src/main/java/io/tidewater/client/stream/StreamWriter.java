@@ -209,7 +209,8 @@ public final class StreamWriter {
             UnaryOperator<Schema> bring) {
         checkRoom();
         var source = new RowSource(rows);
-        var named = new NamedRows(source.upcoming(), first, bring);
+        var named = new NamedRows(
+                source.upcoming(), first, table.rounding().cuttingNanoseconds(options.cutsNanoseconds()), bring);
         long index = 0;
         while (source.hasNext()) {
             Optional<BadRowException> bad = named.add(source.next());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -19,6 +20,7 @@ import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -251,6 +253,19 @@ class StreamWriterTest {
         assertThat(rejected).containsExactly(1L);
         assertThat(BatchCodec.decode(OLD, sent.rows()).rows())
                 .containsExactly(Map.of("url", "/first"), Map.of("url", "/last"));
+    }
+
+    @Test
+    void nanosecondsStopTheAppendDespiteAHandlerUnlessTheyAreToBeCut() {
+        Schema times = Schema.parse("at timestamptz");
+        Map<String, ?> row = Map.of("at", Instant.EPOCH.plusNanos(1_001));
+        StreamWriter writer = open(StreamOptions.defaults().withOnRejected((bad, cause) -> {}));
+        var cutting = new NamedRows(List.of(), times, Rounding.USUAL.cuttingNanoseconds(true), columns -> times);
+
+        assertThatThrownBy(() -> writer.append(List.of(row), null, times, columns -> times))
+                .hasMessageContaining("cutNanoseconds()");
+        assertThat(cutting.add(row)).isEmpty();
+        assertThat(cutting.builder().build().get(0, "at")).isEqualTo(Instant.EPOCH.plusNanos(1_000));
     }
 
     @Test

@@ -27,9 +27,11 @@ final class ArrayCopier {
     private static final int NANOS_PER_MICRO = 1_000;
 
     private final Budget budget;
+    private final boolean cutsNanoseconds;
     private final Map<Long, Column> dictionaries = new HashMap<>();
 
-    ArrayCopier(Budget budget) {
+    ArrayCopier(Budget budget, boolean cutsNanoseconds) {
+        this.cutsNanoseconds = cutsNanoseconds;
         this.budget = budget;
     }
 
@@ -209,9 +211,8 @@ final class ArrayCopier {
         long targetNanos = date ? Times.MICROS_PER_DAY * NANOS_PER_MICRO : NANOS_PER_MICRO;
         long value = count;
         if (nanosEach < targetNanos) {
-            if (count % (targetNanos / nanosEach) != 0) {
-                throw new BadRowException(
-                        date ? "a date has a time of day" : "a timestamp has nanoseconds: round it to microseconds");
+            if (count % (targetNanos / nanosEach) != 0 && (date || !cutsNanoseconds)) {
+                throw date ? new BadRowException("a date has a time of day") : Times.tooFine("a timestamp");
             }
             value = Math.floorDiv(count, targetNanos / nanosEach);
         } else if (nanosEach > targetNanos) {

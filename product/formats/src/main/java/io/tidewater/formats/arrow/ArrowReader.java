@@ -2,6 +2,7 @@ package io.tidewater.formats.arrow;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Field;
@@ -52,6 +53,7 @@ public final class ArrowReader implements BatchReader {
     private final Budget buffers;
     private final Budget copied;
     private final ArrayCopier copier;
+    private final Rounding rounding;
 
     /** The current record batch, of which the rows from {@code nextRow} on have not been copied. */
     private List<ArrowBody.Array> arrays = List.of();
@@ -65,13 +67,22 @@ public final class ArrowReader implements BatchReader {
     }
 
     public ArrowReader(InputStream in) throws IOException {
-        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES);
+        this(in, Rounding.USUAL);
+    }
+
+    public ArrowReader(InputStream in, Rounding rounding) throws IOException {
+        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES, rounding);
     }
 
     private ArrowReader(ArrowMessages messages, long limit) throws IOException {
+        this(messages, limit, Rounding.USUAL);
+    }
+
+    private ArrowReader(ArrowMessages messages, long limit, Rounding rounding) throws IOException {
+        this.rounding = rounding;
         buffers = new Budget(limit);
         copied = new Budget(limit);
-        copier = new ArrayCopier(copied);
+        copier = new ArrayCopier(copied, rounding.cutsNanoseconds());
         this.messages = messages;
         var stored = checked(() -> messages.readSchema(buffers));
         fields = checked(() -> ArrowSchemaParser.parse(stored));
@@ -88,19 +99,19 @@ public final class ArrowReader implements BatchReader {
 
     /** All the record batches as one batch of a table's schema, still to be validated. One budget covers them all. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
-        return decode(messagesOf(bytes, false), target, limitBytes);
+        return decode(messagesOf(bytes, false), target, Rounding.USUAL, limitBytes);
     }
 
     /** The same for bytes that may have come through a pipe, so that a stream must have its end marker. */
-    public static RowBatch decodeClosed(byte[] bytes, Schema target, int limitBytes) {
-        return decode(messagesOf(bytes, true), target, limitBytes);
+    public static RowBatch decodeClosed(byte[] bytes, Schema target, Rounding rounding, int limitBytes) {
+        return decode(messagesOf(bytes, true), target, rounding, limitBytes);
     }
 
-    private static RowBatch decode(ArrowMessages messages, Schema target, int limitBytes) {
+    private static RowBatch decode(ArrowMessages messages, Schema target, Rounding rounding, int limitBytes) {
         try {
-            ArrowReader reader = new ArrowReader(messages, limitBytes);
+            ArrowReader reader = new ArrowReader(messages, limitBytes, rounding);
             reader.refuseNotedColumns(target, _ -> Optional.empty());
-            return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes));
+            return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes), rounding);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -134,15 +145,23 @@ public final class ArrowReader implements BatchReader {
         return reader.withPandasIndex().schema().size() > reader.schema().size();
     }
 
+    public static boolean hasRows(byte[] bytes) throws IOException {
+        var reader = new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES);
+        while (reader.rowCount == 0 && checked(reader::nextRecordBatch)) {
+            reader.buffers.reset();
+        }
+        return reader.rowCount > 0;
+    }
+
     public static Schema schemaOf(byte[] bytes) throws IOException {
         return new ArrowReader(messagesOf(bytes, false), Limits.MAX_DECOMPRESSED_BYTES).schema();
     }
 
     /** The rows of a program's frame that fit a table. */
     public static RowBatch decodeFrame(
-            byte[] bytes, Schema target, int limitBytes, boolean declared, Rejections rejections) {
+            byte[] bytes, Schema target, int limitBytes, boolean declared, Rounding rounding, Rejections rejections) {
         try {
-            ArrowReader reader = new ArrowReader(messagesOf(bytes, false), limitBytes);
+            ArrowReader reader = new ArrowReader(messagesOf(bytes, false), limitBytes, rounding);
             reader.refuseNotedColumns(target, _ -> Optional.empty());
             return checked(() -> reader.new Sieve(target, limitBytes, declared, rejections).readAll());
         } catch (IOException e) {
@@ -311,7 +330,7 @@ public final class ArrowReader implements BatchReader {
                 copied.reset();
                 nextRow = from;
                 copyRows(to - from);
-                RowBatch fitted = Conversion.byName(rows.build(), target, new Budget(limitBytes), declared);
+                RowBatch fitted = Conversion.byName(rows.build(), target, new Budget(limitBytes), declared, rounding);
                 keptBytes.spendBytes(fitted.sizeBytes() + (long) COLUMN_OVERHEAD * target.size());
                 kept.add(fitted);
                 return true;

@@ -5,6 +5,7 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ColumnNames;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.rows.Values;
@@ -24,15 +25,17 @@ public final class Conversion {
 
     private final Budget budget;
     private final boolean declared;
+    private final Rounding rounding;
 
-    private Conversion(Budget budget, boolean declared) {
+    private Conversion(Budget budget, boolean declared, Rounding rounding) {
         this.budget = budget;
+        this.rounding = rounding;
         this.declared = declared;
     }
 
     /** A valid batch of the target schema, or a failure that names row, column and reason. */
     public static RowBatch byName(RowBatch batch, Schema target) {
-        return byName(batch, target, new Budget(), true);
+        return byName(batch, target, new Budget(), true, Rounding.USUAL);
     }
 
     /**
@@ -40,15 +43,15 @@ public final class Conversion {
      *
      * @param declared whether the rows' author chose their types, unlike a client that packs a program's objects
      */
-    public static RowBatch byName(RowBatch batch, Schema target, Budget budget, boolean declared) {
-        RowBatch converted = new Conversion(budget, declared).fit(batch, target);
+    public static RowBatch byName(RowBatch batch, Schema target, Budget budget, boolean declared, Rounding rounding) {
+        RowBatch converted = new Conversion(budget, declared, rounding).fit(batch, target);
         BatchCodec.checkValues(converted);
         return converted;
     }
 
     /** The same for declared rows, and a caller that validates the batch itself, since values that keep their type are not looked at. */
-    public static RowBatch unchecked(RowBatch given, Schema target, Budget budget) {
-        return new Conversion(budget, true).fit(given, target);
+    public static RowBatch unchecked(RowBatch given, Schema target, Budget budget, Rounding rounding) {
+        return new Conversion(budget, true, rounding).fit(given, target);
     }
 
     private RowBatch fit(RowBatch given, Schema target) {
@@ -122,7 +125,7 @@ public final class Conversion {
         if (!taken && from.isNested()) {
             throw mismatch(from, to);
         }
-        ColumnBuilder out = new ColumnBuilder(target);
+        ColumnBuilder out = new ColumnBuilder(target, rounding);
         budget.spendSlots(slotsIn(column) * Math.max(Budget.slotsPerNull(to), Budget.widestItem(to)));
         for (int i = 0; i < column.size(); i++) {
             try {

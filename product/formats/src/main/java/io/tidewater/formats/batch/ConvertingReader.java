@@ -50,8 +50,8 @@ final class ConvertingReader implements BatchReader {
     }
 
     private RowBatch convert(RowBatch batch) {
-        var columns = new ArrayList<>(
-                Conversion.unchecked(batch, relaxed, new Budget()).columns());
+        var columns = new ArrayList<>(Conversion.unchecked(batch, relaxed, new Budget(), reading.rounding())
+                .columns());
         if (UnnamedIndex.without(batch, target).schema().size() < batch.schema().size()) {
             reading.notes().accept(UnnamedIndex.NOTE);
         }

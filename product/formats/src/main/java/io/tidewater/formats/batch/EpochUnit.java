@@ -1,9 +1,8 @@
 package io.tidewater.formats.batch;
 
-import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Times;
-import io.tidewater.api.schema.Lexer;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
@@ -29,12 +28,17 @@ public enum EpochUnit {
 
     public LocalDateTime timeOf(String count) {
         BigDecimal micros = new BigDecimal(count).movePointRight(digitsToMicros);
-        if (micros.stripTrailingZeros().scale() > 0) {
-            throw new BadRowException(Lexer.show(count) + " has nanoseconds: round it to microseconds");
-        }
         if (micros.toBigInteger().bitLength() >= Long.SIZE) {
             throw Times.outOfRange();
         }
-        return LocalDateTime.ofInstant(Times.instant(micros.longValue()), ZoneOffset.UTC);
+        BigDecimal whole = micros.setScale(0, RoundingMode.FLOOR);
+        // The column refuses or cuts these, so a rest that is smaller still must not vanish here.
+        int nanos = Math.min(
+                999,
+                micros.subtract(whole)
+                        .movePointRight(3)
+                        .setScale(0, RoundingMode.UP)
+                        .intValue());
+        return LocalDateTime.ofInstant(Times.instant(whole.longValue()).plusNanos(nanos), ZoneOffset.UTC);
     }
 }

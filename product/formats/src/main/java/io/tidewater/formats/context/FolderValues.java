@@ -6,8 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
+import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.TypeGuess;
-import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
@@ -73,12 +74,33 @@ public final class FolderValues {
         var fields = new ArrayList<>(own.fields());
         values.forEach((name, value) -> {
             if (own.indexOf(name) < 0) {
-                var guess = new TypeGuess();
-                guess.see(value.toString());
-                fields.add(Field.optional(name, guess.type()));
+                fields.add(Field.optional(name, guessOf(value).type()));
             }
         });
         return Schema.of(fields);
+    }
+
+    /** Each folder's value, by its name. */
+    public Map<String, String> asText() {
+        var text = new LinkedHashMap<String, String>();
+        values.forEach((name, value) -> text.put(name, value.toString()));
+        return text;
+    }
+
+    /** Shows the value of the folder that has this name, if there is one, to a table that gains columns. */
+    public void show(String name, NewColumns columns) {
+        Value value = values.get(name);
+        if (value != null) {
+            columns.member(name).ifPresent(place -> place.seeCells(guessOf(value)));
+        }
+    }
+
+    private static TypeGuess guessOf(Value value) {
+        var guess = new TypeGuess();
+        if (!Set.of(NULL, "NULL").contains(value.toString())) {
+            guess.see(value.toString());
+        }
+        return guess;
     }
 
     /** The folders, as {@code name=value}, that give a value to a column of this table. */
@@ -95,17 +117,18 @@ public final class FolderValues {
     }
 
     public Defaults defaultsFor(Schema table) {
-        return defaultsFor(new SchemaHistory(List.of(table)));
+        return defaultsFor(new SchemaHistory(List.of(table)), Rounding.USUAL);
     }
 
     /** A row is refused if it lacks a column for which there is only a folder under a former name. */
-    public Defaults defaultsFor(SchemaHistory history) {
+    public Defaults defaultsFor(SchemaHistory history, Rounding rounding) {
         Schema table = history.current();
         var sources = new HashMap<String, Supplier<Column>>();
         values.forEach((name, value) -> {
             int at = table.indexOf(name);
             if (at >= 0) {
-                sources.put(table.field(at).name(), () -> give(table.field(at), name, value));
+                sources.put(
+                        table.field(at).name(), () -> give(new ColumnBuilder(table.field(at), rounding), name, value));
             } else {
                 history.columnOnceCalled(name)
                         .ifPresent(column -> sources.putIfAbsent(column.name(), () -> {
@@ -118,10 +141,9 @@ public final class FolderValues {
         return new Defaults(sources);
     }
 
-    private Column give(Field field, String name, Value value) {
-        var column = new ColumnBuilder(field);
+    private Column give(ColumnBuilder column, String name, Value value) {
         try {
-            column.append(parse(field.type(), value));
+            column.append(parse(column.field().type(), value));
         } catch (BadRowException e) {
             throw e.withHint("from the folder " + name + "=" + value);
         }
@@ -144,7 +166,7 @@ public final class FolderValues {
         if (!binary && !value.isText()) {
             throw new BadRowException("its escapes do not spell UTF-8");
         }
-        return binary ? value.bytes() : ValueText.parse(type, text);
+        return binary ? value.bytes() : text;
     }
 
     /** A folder's value is bytes, which need not be text. {@code octets} has a character for each. */

@@ -10,15 +10,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The record that the parser read last. Its values lie end to end in one array, so that none needs a string. */
 final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
+    /** What the text exports of databases write for a null. */
+    static final String DATABASE_NULL = "\\N";
+
     private final boolean spaced;
+    private final boolean escaped;
+    private final char @Nullable [] nullText;
     private char[] text = new char[256];
     private int[] offsets = new int[17];
     private boolean[] quoted = new boolean[16];
     private int count;
 
+    /** Whether some value of this record was spelt as a null, which shows that the record is a row. */
+    private boolean hasMarkedNull;
+
+    private boolean isEmptyLine;
+
     /** @param spaced whether the spaces before a value are no part of it */
-    Cells(boolean spaced) {
+    Cells(boolean spaced, CsvOptions options) {
         this.spaced = spaced;
+        this.escaped = options.quoting() == CsvOptions.Quoting.BACKSLASH;
+        String mark = options.nullText() == null && escaped ? DATABASE_NULL : options.nullText();
+        this.nullText = mark == null ? null : mark.toCharArray();
     }
 
     long line() {
@@ -60,12 +73,21 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
     }
 
     boolean hasContent() {
-        for (int cell = 0; cell < count; cell++) {
+        for (int cell = 0; cell < count && !isEmptyLine; cell++) {
             if (quoted[cell] || !isBlank(cell)) {
                 return true;
             }
         }
-        return false;
+        return hasMarkedNull;
+    }
+
+    boolean isDatabaseNull(int cell) {
+        int at = from(cell);
+        return to(cell) - at == 2 && text[at] == '\\' && text[at + 1] == 'N' && !quoted[cell];
+    }
+
+    boolean mayHaveDatabaseEscapes(int cell) {
+        return !quoted[cell] && Backslashes.mayHaveEscapes(text, from(cell), to(cell));
     }
 
     boolean spansLines() {
@@ -106,15 +128,20 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
     /** The record with commas between its values, which reads the same without any flag for its layout. */
     String asPlainCsv() {
         return IntStream.range(0, count)
-                .mapToObj(cell -> isNull(cell) || textOf(cell).matches("[\\w.:/+-]+")
-                        ? textOf(cell)
-                        : '"' + textOf(cell).replace("\"", "\"\"") + '"')
+                .mapToObj(cell ->
+                        isNull(cell) || textOf(cell).matches("[\\w.:/+-]+") ? textOf(cell) : quoted(textOf(cell)))
                 .collect(Collectors.joining(","));
+    }
+
+    static String quoted(String value) {
+        return '"' + value.replace("\"", "\"\"") + '"';
     }
 
     @Override
     protected void handleBegin(long startingLineNumber) {
         count = 0;
+        hasMarkedNull = false;
+        isEmptyLine = false;
     }
 
     @Override
@@ -127,7 +154,19 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         }
         System.arraycopy(buffer, from, text, at, end - at);
         quoted[count] = isQuoted;
-        offsets[++count] = end;
+        offsets[count + 1] = nullText == null || isQuoted ? end : interpret(nullText, at, end);
+        count++;
+    }
+
+    /** Applies the mark for nulls and the escapes to the value that has just been copied, and gives its new end. */
+    private int interpret(char[] mark, int from, int to) {
+        if (Arrays.equals(text, from, to, mark, 0, mark.length)) {
+            hasMarkedNull = true;
+            return from;
+        }
+        // A database means the empty string by an empty value.
+        quoted[count] = from == to && escaped;
+        return escaped ? Backslashes.unescape(text, from, to) : to;
     }
 
     private void grow(int characters) {
@@ -146,6 +185,7 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
 
     @Override
     protected void handleEmpty() {
+        isEmptyLine = true;
         handleField(0, text, 0, 0, false);
     }
 

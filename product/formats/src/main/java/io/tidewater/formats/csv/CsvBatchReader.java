@@ -5,6 +5,7 @@ import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ColumnNames;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueRules;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
@@ -15,9 +16,11 @@ import io.tidewater.formats.text.TextValues;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV with a header line as rows of a table. A list, map or struct is JSON in its cell. */
+/** Reads CSV as rows of a table. A list, map or struct is JSON in its cell. */
 public final class CsvBatchReader extends TextBatchReader {
     private final CsvInput input;
     private final Notation notation;
@@ -31,28 +34,36 @@ public final class CsvBatchReader extends TextBatchReader {
     /** For each, whether a plain spelling means what it does without the file's notation. */
     private final boolean[] plain;
 
+    /** For each, whether its text is stored with the backslashes that it has. */
+    private final boolean[] verbatim;
+
+    private boolean mayRepeatNames;
+
     public CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading) throws IOException {
         this(in, target, options, reading, new Budget());
     }
 
     private CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading, Budget budget)
             throws IOException {
-        super(target, budget);
+        super(target, budget, TextValues.ofFile(reading), reading.rounding());
         this.reading = reading;
-        input = new CsvInput(in, options, reading.notes());
+        input = new CsvInput(in, options, width -> namesInOrder(target, width, reading), reading.notes());
+        mayRepeatNames = options.lacksHeader();
         notation = options.notation();
-        json = new JsonColumns(budget, reading.epochUnit());
+        json = new JsonColumns(budget, values);
         try {
             sources = new ColumnNames(reading.defaults().relax(target).fields()).positionsIn(input.names());
         } catch (BadRowException e) {
             boolean headerMissing = input.names().stream().allMatch(name -> target.indexOf(name) < 0);
-            throw (headerMissing ? CsvInput.inHeader(e) : e).atLine(input.line());
+            throw (headerMissing ? CsvInput.inUnknownHeader(e) : e).atLine(input.line());
         }
         columns = new ColumnBuilder[sources.length];
         plain = new boolean[sources.length];
+        verbatim = new boolean[sources.length];
         for (int i = 0; i < sources.length; i++) {
             Type type = target.field(i).type();
             columns[i] = rows.column(i);
+            verbatim[i] = type.equals(Type.STRING) || type.isNested();
             plain[i] = notation.decimalMark() != Notation.DecimalMark.COMMA || !ValueRules.isNumber(type.kind());
             if (sources[i] >= 0) {
                 if (type.equals(Type.STRING)) {
@@ -61,6 +72,15 @@ public final class CsvBatchReader extends TextBatchReader {
                 sources[i] = input.cellOf(sources[i]);
             }
         }
+    }
+
+    /** Spark and Hive leave out the columns whose values are in the names of folders. */
+    private static List<String> namesInOrder(Schema target, int width, Reading reading) {
+        List<String> own = target.fields().stream()
+                .filter(field -> !reading.defaults().cover(field))
+                .map(Field::name)
+                .toList();
+        return own.isEmpty() || width >= target.size() ? target.names() : own;
     }
 
     /** All the rows as one valid batch. */
@@ -76,9 +96,16 @@ public final class CsvBatchReader extends TextBatchReader {
             return false;
         }
         Cells cells = input.cells();
+        if (mayRepeatNames) {
+            mayRepeatNames = false;
+            refuseIfHeader(cells);
+        }
         for (int i = 0; i < sources.length; i++) {
             int cell = sources[i];
             ColumnBuilder out = columns[i];
+            if (cell >= 0) {
+                input.databaseText().check(cells, cell, verbatim[i]);
+            }
             if (cell >= 0
                     && plain[i]
                     && !cells.isNull(cell)
@@ -98,6 +125,15 @@ public final class CsvBatchReader extends TextBatchReader {
         return true;
     }
 
+    private void refuseIfHeader(Cells firstRow) {
+        List<String> names = input.names();
+        if (IntStream.range(0, names.size())
+                .allMatch(i ->
+                        firstRow.textOf(i).strip().equalsIgnoreCase(names.get(i).strip()))) {
+            throw new BadRowException("this line names the table's columns, so it is a header: leave out --no-header");
+        }
+    }
+
     @Override
     protected long line() {
         return input.line();
@@ -105,9 +141,9 @@ public final class CsvBatchReader extends TextBatchReader {
 
     private void append(@Nullable String cell, ColumnBuilder out) {
         Type type = out.field().type();
-        boolean verbatim = type.kind() == Type.Kind.STRING || type.kind() == Type.Kind.BINARY;
-        String text = cell == null || verbatim ? cell : cell.strip();
-        if (text == null || (!verbatim && CsvInput.isMissing(text))) {
+        boolean asSpelt = type.kind() == Type.Kind.STRING || type.kind() == Type.Kind.BINARY;
+        String text = cell == null || asSpelt ? cell : cell.strip();
+        if (text == null || (!asSpelt && CsvInput.isMissing(text))) {
             if (out.field().required()) {
                 throw BadRowException.nullInRequired();
             }
@@ -116,14 +152,14 @@ public final class CsvBatchReader extends TextBatchReader {
             json.append(text, out);
         } else {
             budget.spendSlots(1);
-            budget.spendBytes(verbatim ? text.length() : 0);
-            out.append(parse(text, type));
+            budget.spendBytes(asSpelt ? text.length() : 0);
+            appendSpelt(text, out);
         }
     }
 
-    private Object parse(String text, Type type) {
+    private void appendSpelt(String text, ColumnBuilder out) {
         try {
-            return TextValues.parse(type, notation.toPlain(text, type), reading.epochUnit());
+            values.append(notation.toPlain(text, out.field().type()), out);
         } catch (BadRowException e) {
             String hint = notation.hintFor(text);
             throw hint == null ? e : e.withHint(hint);

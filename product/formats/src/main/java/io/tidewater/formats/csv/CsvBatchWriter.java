@@ -15,7 +15,7 @@ import java.nio.charset.StandardCharsets;
 
 /** Writes CSV with a header line. Null is an empty cell, and an empty string is two quotes. */
 public final class CsvBatchWriter implements BatchWriter {
-    /** Quotes whatever a reader might take for nothing, or for a hint of another separator. */
+    /** Quotes whatever a reader might take for nothing, for a null, or for a hint of another separator. */
     private static final QuoteStrategy QUOTING = new QuoteStrategy() {
         @Override
         public boolean quoteEmpty(int line, int field) {
@@ -24,7 +24,9 @@ public final class CsvBatchWriter implements BatchWriter {
 
         @Override
         public boolean quoteValue(int line, int field, String value) {
-            return value.isBlank() || (line == 1 && Dialect.holdsOtherSeparator(value));
+            return value.isBlank()
+                    || value.equals(Cells.DATABASE_NULL)
+                    || (line == 1 && Dialect.holdsOtherSeparator(value));
         }
     };
 

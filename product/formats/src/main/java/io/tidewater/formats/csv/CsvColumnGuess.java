@@ -2,9 +2,7 @@ package io.tidewater.formats.csv;
 
 import io.tidewater.api.rows.TypeGuess;
 import io.tidewater.api.schema.Lexer;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +18,10 @@ final class CsvColumnGuess {
     private static final Pattern ADDRESS =
             Pattern.compile("(?:(?:1\\d\\d|2[0-4]\\d|25[0-5]|\\d\\d?)(?:\\.(?!$)|$)){4}");
 
-    /** What differs between the amounts of one column. */
-    private static final Pattern FIGURES = Pattern.compile("^[-+]|[\\p{Nd}.,]");
-
     private final TypeGuess guess = new TypeGuess();
-    private final Set<String> shapes = new HashSet<>();
     private final Notation notation;
     private int sampled;
     private int amountsOrDates;
-    private int withoutLetters;
     private boolean onlyAddresses = true;
     private @Nullable String cause;
 
@@ -54,33 +47,7 @@ final class CsvColumnGuess {
         if (sampled < SAMPLE) {
             sampled++;
             amountsOrDates += AMOUNT_OR_DATE.matcher(value).matches() ? 1 : 0;
-            if (hasDigitsButNoLetter(value)) {
-                withoutLetters++;
-                shapes.add(shapeOf(value));
-            }
         }
-    }
-
-    static boolean hasDigitsButNoLetter(String cell) {
-        return cell.chars().anyMatch(Character::isDigit) && cell.chars().noneMatch(Character::isLetter);
-    }
-
-    /** Such as 00501 or 31/01/2024. */
-    boolean holdsMostlyCodes() {
-        return 2 * withoutLetters > sampled;
-    }
-
-    /** Whether one of its codes has the same signs, as $900 has beside $1,200, but 2024-01 has not beside 12%. */
-    boolean holdsCodeLike(String cell) {
-        return hasDigitsButNoLetter(cell) && shapes.contains(shapeOf(cell));
-    }
-
-    private static String shapeOf(String code) {
-        return FIGURES.matcher(code).replaceAll("");
-    }
-
-    boolean isEmpty() {
-        return sampled == 0;
     }
 
     /** To be called after the last value. */

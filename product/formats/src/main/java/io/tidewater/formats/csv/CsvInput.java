@@ -21,11 +21,13 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** The header and rows of a CSV input. Columns without a name are passed over if they are empty, or come first and number the rows. */
 final class CsvInput {
     private static final String HEADER_HINT =
-            "the first line must name the columns, so pass over any title with --skip-lines";
+            "pass over a title with --skip-lines, or give --no-header if no line names the columns";
 
     private static final String INDEX_HINT = "name that column, or " + UnnamedIndex.HINT;
 
@@ -57,6 +59,8 @@ final class CsvInput {
     private final @Nullable Consumer<UnendedLine> unendedLine;
     private final Consumer<String> notes;
     private final LineEnds lineEnds;
+    private final boolean lacksHeader;
+    private final DatabaseText databaseText;
     private final Cells cells;
     private final Iterator<Cells> records;
     private final List<String> names = new ArrayList<>();
@@ -71,7 +75,9 @@ final class CsvInput {
     private String header = "";
     private boolean droppedIndex;
 
-    CsvInput(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
+    /** @param namesFor gives the names of the columns for an input without a header, whose first row has so many values */
+    CsvInput(InputStream in, CsvOptions options, IntFunction<List<String>> namesFor, Consumer<String> notes)
+            throws IOException {
         this.notes = notes;
         var bytes = new BufferedInputStream(in);
         encoding = Encodings.markedIn(bytes).orElse(options.encoding());
@@ -86,13 +92,16 @@ final class CsvInput {
             throw wronglyEncoded();
         }
         quotingInDoubt = options.quoting() == null && dialect.mayBeUnquoted();
-        escapesInDoubt = options.quoting() == null && options.namedBySpark();
-        emptyRows = options.emptyRows();
-        unendedLine = options.unendedLine();
-        lineEnds = new LineEnds(text);
-        cells = new Cells(dialect.spaced());
+        escapesInDoubt = options.quoting() == null && options.origin().namedBySpark();
+        emptyRows = options.quoting() == Quoting.BACKSLASH ? new EmptyRows.Kept() : options.emptyRows();
+        lacksHeader = options.lacksHeader();
+        databaseText = new DatabaseText(options, dialect);
+        unendedLine = options.origin().unendedLine();
+        lineEnds = new LineEnds(
+                options.quoting() == Quoting.BACKSLASH ? new Backslashes(text, dialect.separator()) : text);
+        cells = new Cells(dialect.spaced(), options);
         records = CsvReader.builder()
-                .quoteCharacter(options.quoting() == Quoting.NONE ? NO_QUOTE : '"')
+                .quoteCharacter(options.hasQuotes() ? '"' : NO_QUOTE)
                 .skipEmptyLines(false)
                 .fieldSeparator(dialect.separator())
                 .trimWhitespacesAroundQuotes(dialect.spaced())
@@ -102,6 +111,14 @@ final class CsvInput {
                 .maxBufferSize(Limits.MAX_BATCH_BYTES)
                 .build(cells, lineEnds)
                 .iterator();
+        if (lacksHeader) {
+            names.addAll(namesFor.apply(dialect.width()));
+            named = new boolean[names.size()];
+            Arrays.fill(named, true);
+            positions = IntStream.range(0, named.length).toArray();
+            header = names.stream().map(Cells::quoted).collect(Collectors.joining(","));
+            return;
+        }
         if (!nextWithContent() || (dialect.declared() && !nextWithContent())) {
             throw new EmptyInputException("a header line");
         }
@@ -127,7 +144,12 @@ final class CsvInput {
         return stripped.length() <= 4 && MISSING.contains(stripped);
     }
 
-    static BadRowException inHeader(BadRowException e) {
+    /** For a first line that names none of the table's columns. */
+    static BadRowException inUnknownHeader(BadRowException e) {
+        return e.withHint(HEADER_HINT + ", or --header if it names columns for the table to gain");
+    }
+
+    private static BadRowException inHeader(BadRowException e) {
         return e.withHint(HEADER_HINT);
     }
 
@@ -160,7 +182,15 @@ final class CsvInput {
                     + ", or give --quoting csv if backslashes in this file are plain text");
         }
         if (cells.count() != positions.length || named.length != positions.length) {
-            checkUnnamedCells();
+            try {
+                checkUnnamedCells();
+            } catch (BadRowException e) {
+                // MySQL puts a backslash before a separator or a line break within a value.
+                boolean mayBeEscaped = quotingInDoubt
+                        && IntStream.range(0, cells.count())
+                                .anyMatch(i -> cells.textOf(i).endsWith("\\"));
+                throw mayBeEscaped ? e.withHint("for a database's text export, give --quoting backslash") : e;
+            }
         }
         return true;
     }
@@ -168,7 +198,8 @@ final class CsvInput {
     private void checkUnnamedCells() {
         int count = cells.count();
         if (count <= positions[positions.length - 1]) {
-            throw new BadRowException("the row has " + count + " values, and the header " + named.length + " columns");
+            throw new BadRowException("the row has " + count + " values, and the "
+                    + (lacksHeader ? "table " : "header ") + named.length + " columns");
         }
         if (separatorMayBeText() && cells.isBlank(1)) {
             throw new BadRowException(
@@ -178,6 +209,10 @@ final class CsvInput {
         for (int i = 0; i < count; i++) {
             if ((i < named.length && named[i]) || cells.isBlank(i)) {
                 continue;
+            }
+            if (lacksHeader) {
+                throw new BadRowException(
+                        "the row has " + count + " values, and the table " + named.length + " columns");
             }
             boolean index = i < positions[0];
             if (!index || !UnnamedIndex.isRowNumber(cells.text(), cells.from(i), cells.to(i))) {
@@ -190,6 +225,10 @@ final class CsvInput {
                 notes.accept(UnnamedIndex.NOTE);
             }
         }
+    }
+
+    DatabaseText databaseText() {
+        return databaseText;
     }
 
     /** The current row, which {@link #nextRow} changes. */

@@ -12,7 +12,6 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Defaults;
-import io.tidewater.formats.batch.EpochUnit;
 import io.tidewater.formats.text.TextValues;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -20,17 +19,16 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Appends JSON values to columns. Any primitive may also be a string that spells it, and a string column takes any value, as its JSON text. */
 public final class JsonColumns {
     private final Budget budget;
-    private final @Nullable EpochUnit epochUnit;
+    private final TextValues values;
     private final IdentityHashMap<ColumnBuilder, Members> nested = new IdentityHashMap<>();
 
-    public JsonColumns(Budget budget, @Nullable EpochUnit epochUnit) {
+    public JsonColumns(Budget budget, TextValues values) {
         this.budget = budget;
-        this.epochUnit = epochUnit;
+        this.values = values;
     }
 
     /** Appends the one value that the text holds. */
@@ -262,6 +260,6 @@ public final class JsonColumns {
 
     private void appendText(String text, ColumnBuilder out) {
         budget.spendBytes(text.length());
-        out.append(TextValues.parse(out.field().type(), text, epochUnit));
+        values.append(text, out);
     }
 }

@@ -9,6 +9,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.formats.batch.Reading;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -24,9 +25,9 @@ public final class JsonInference {
 
     private JsonInference() {}
 
-    public static Schema infer(InputStream in, Consumer<String> notes) throws IOException {
+    public static Schema infer(InputStream in, Reading reading) throws IOException {
         Shape row = new JsonInference().new Shape("");
-        JsonInput input = new JsonInput(JsonInput.parserOf(in, null, JsonInput.MOST_FRAME_BYTES, notes));
+        JsonInput input = new JsonInput(JsonInput.parserOf(in, null, JsonInput.MOST_FRAME_BYTES, reading));
         try {
             boolean more = true;
             while (more) {
@@ -38,7 +39,7 @@ public final class JsonInference {
         if (row.members.isEmpty()) {
             throw new BadRowException("the input has no values to take columns from");
         }
-        row.members.forEach(member -> member.explain(member.name, notes));
+        row.members.forEach(member -> member.explain(member.name, reading.notes()));
         return Schema.of(row.type().children());
     }
 

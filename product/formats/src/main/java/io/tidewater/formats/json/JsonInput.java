@@ -13,6 +13,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.text.Encodings;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a JSON input: objects one after another, or in one array. */
@@ -58,7 +58,7 @@ final class JsonInput {
     }
 
     /** Jackson's own decoding would turn some bytes that are not UTF-8 into other characters. */
-    static JsonParser parserOf(InputStream in, @Nullable Schema target, int frameBytes, Consumer<String> notes)
+    static JsonParser parserOf(InputStream in, @Nullable Schema target, int frameBytes, Reading reading)
             throws IOException {
         var bytes = new BufferedInputStream(in, Encodings.LONGEST_MARK);
         Optional<Charset> marked = Encodings.markedIn(bytes);
@@ -67,7 +67,7 @@ final class JsonInput {
         }
         Charset encoding = marked.orElse(StandardCharsets.UTF_8);
         return FACTORY.createParser(
-                new RowText(new InputStreamReader(bytes, encoding.newDecoder()), target, frameBytes, notes));
+                new RowText(new InputStreamReader(bytes, encoding.newDecoder()), target, frameBytes, reading));
     }
 
     /** Shows the next row to the visitor, and says whether there was one. */

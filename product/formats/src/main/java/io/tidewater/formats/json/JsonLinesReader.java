@@ -7,10 +7,10 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.text.TextBatchReader;
+import io.tidewater.formats.text.TextValues;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.Consumer;
 
 /** Reads one JSON object a line as rows of a table. */
 public final class JsonLinesReader extends TextBatchReader {
@@ -19,17 +19,18 @@ public final class JsonLinesReader extends TextBatchReader {
 
     public JsonLinesReader(InputStream in, Schema target, Reading reading) throws IOException {
         this(
-                JsonInput.parserOf(in, target, JsonInput.MOST_FRAME_BYTES, reading.notes()),
+                JsonInput.parserOf(in, target, JsonInput.MOST_FRAME_BYTES, reading),
                 target,
                 new Budget(),
+                TextValues.ofFile(reading),
                 reading);
     }
 
-    private JsonLinesReader(JsonParser parser, Schema target, Budget budget, Reading reading) {
-        super(target, budget);
+    private JsonLinesReader(JsonParser parser, Schema target, Budget budget, TextValues values, Reading reading) {
+        super(target, budget, values, reading.rounding());
         input = new JsonInput(parser);
-        appendRow = new JsonColumns(budget, reading.epochUnit())
-        .new Members(target.fields(), rows::column, reading.defaults())::append;
+        appendRow =
+                new JsonColumns(budget, values).new Members(target.fields(), rows::column, reading.defaults())::append;
     }
 
     /** All the lines as one valid batch. */
@@ -38,22 +39,24 @@ public final class JsonLinesReader extends TextBatchReader {
     }
 
     public static RowBatch decode(byte[] bytes, Schema target, Reading reading, int limitBytes) {
-        try (JsonParser parser = parserOf(bytes, target, limitBytes, reading.notes())) {
-            refuseTooManyRows(bytes, target, limitBytes);
-            return new JsonLinesReader(parser, target, new Budget(limitBytes), reading).readUpTo(Long.MAX_VALUE);
+        try (JsonParser parser = parserOf(bytes, target, limitBytes, reading)) {
+            refuseTooManyRows(bytes, target, reading, limitBytes);
+            return new JsonLinesReader(parser, target, new Budget(limitBytes), TextValues.ofRequest(reading), reading)
+                    .readUpTo(Long.MAX_VALUE);
         } catch (IOException e) {
             throw JsonInput.invalid(e);
         }
     }
 
-    private static JsonParser parserOf(byte[] bytes, Schema target, int limitBytes, Consumer<String> notes)
+    private static JsonParser parserOf(byte[] bytes, Schema target, int limitBytes, Reading reading)
             throws IOException {
         int frameBytes = Math.max(limitBytes, Character.BYTES * bytes.length);
-        return JsonInput.parserOf(new ByteArrayInputStream(bytes), target, frameBytes, notes);
+        return JsonInput.parserOf(new ByteArrayInputStream(bytes), target, frameBytes, reading);
     }
 
     /** Even an empty row takes a slot in every column, so a count can show what building the rows would take long to. */
-    private static void refuseTooManyRows(byte[] bytes, Schema target, int limitBytes) throws IOException {
+    private static void refuseTooManyRows(byte[] bytes, Schema target, Reading reading, int limitBytes)
+            throws IOException {
         long slotsPerRow = target.fields().stream()
                 .mapToLong(field -> Budget.slotsPerNull(field.type()))
                 .sum();
@@ -65,7 +68,7 @@ public final class JsonLinesReader extends TextBatchReader {
         if (least.hasSlots(braces * slotsPerRow)) {
             return;
         }
-        try (JsonParser parser = parserOf(bytes, target, limitBytes, _ -> {})) {
+        try (JsonParser parser = parserOf(bytes, target, limitBytes, reading)) {
             var input = new JsonInput(parser);
             while (input.nextRow(JsonParser::skipChildren)) {
                 least.spendSlots(slotsPerRow);

@@ -5,17 +5,22 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.formats.batch.Reading;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Shows JSON rows to a {@link NewColumns}. A string is text, whatever it spells: later ones may spell anything. */
+/**
+ * Shows JSON rows to a {@link NewColumns}. In a request a string is text, since the next request may spell anything. The strings of
+ * whole files are judged as {@code --like} judges them, so they may be times.
+ */
 public final class JsonNewColumns {
     private JsonNewColumns() {}
 
-    public static void find(InputStream in, Schema table, int frameBytes, NewColumns columns) throws IOException {
-        JsonInput input =
-                new JsonInput(JsonInput.parserOf(in, table, Math.min(frameBytes, JsonInput.MOST_FRAME_BYTES), _ -> {}));
+    public static void find(InputStream in, Schema table, int frameBytes, Reading reading, NewColumns columns)
+            throws IOException {
+        JsonInput input = new JsonInput(JsonInput.parserOf(
+                in, table, Math.min(frameBytes, JsonInput.MOST_FRAME_BYTES), reading.withNotes(_ -> {})));
         try {
             boolean more = true;
             while (more) {
@@ -45,7 +50,7 @@ public final class JsonNewColumns {
                     see(parser, elements);
                 }
             }
-            case VALUE_STRING -> place.see("");
+            case VALUE_STRING -> place.seeString(parser.getText());
             case VALUE_TRUE, VALUE_FALSE -> place.see(true);
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
                 if (parser.isNaN()) {

@@ -8,6 +8,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.formats.batch.FrameIndex;
 import io.tidewater.formats.batch.UnnamedIndex;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,11 +22,22 @@ import org.jspecify.annotations.Nullable;
 final class PandasFrame {
     static final String HINT = "in pandas, save with to_json(orient=\"records\", lines=True, date_format=\"iso\")";
 
+    private static final String INDEX_HINT =
+            "give --index COLUMN to store its index or --index drop to leave it out, or save it with reset_index() and orient=\"records\"";
+
     private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+    private static final Pattern JSON_INTEGER = Pattern.compile("0|-?[1-9]\\d*");
     private static final Pattern UNNAMED_KEY = Pattern.compile("\"primaryKey\"\\s*:\\s*\\[\\s*\"index\"\\s*]");
 
-    /** @param label its value of the index, if the frame was saved with one */
-    private record Row(@Nullable String label, List<String> names, List<JsonSlice> values) {}
+    /**
+     * @param label its value of the index, if the frame was saved with one
+     * @param knownUnnamed whether the orient would have saved the index's name, had it had one
+     */
+    private record Row(@Nullable String label, boolean knownUnnamed, List<String> names, List<JsonSlice> values) {
+        Row(@Nullable String label, List<String> names, List<JsonSlice> values) {
+            this(label, false, names, values);
+        }
+    }
 
     private interface Rows {
         @Nullable
@@ -34,11 +46,12 @@ final class PandasFrame {
 
     private final Rows rows;
     private final @Nullable Schema target;
-    private long rowsDone;
+    private final FrameIndex index;
     private boolean droppedIndex;
 
-    private PandasFrame(Rows rows, @Nullable Schema target) {
+    private PandasFrame(Rows rows, @Nullable Schema target, FrameIndex index) {
         this.rows = rows;
+        this.index = index;
         this.target = target;
     }
 
@@ -49,7 +62,8 @@ final class PandasFrame {
      * @param endsLine whether a line break follows it, which pandas does not write
      * @param target null if the columns are being inferred
      */
-    static Optional<PandasFrame> of(JsonSlice whole, boolean endsLine, @Nullable Schema target) throws IOException {
+    static Optional<PandasFrame> of(JsonSlice whole, boolean endsLine, @Nullable Schema target, FrameIndex index)
+            throws IOException {
         List<JsonSlice> members = whole.firstParts(Limits.MAX_COLUMNS);
         List<String> names = namesOf(members);
         boolean namesAreColumns = target != null && names.stream().allMatch(new ColumnNames(target.fields())::has);
@@ -58,7 +72,9 @@ final class PandasFrame {
         if (members.stream().allMatch(JsonSlice::isObject)) {
             if (!namesAreColumns && areIntegers(names) && !areIntegers(namesOf(first.firstParts(1)))) {
                 rows = byIndex(whole);
-            } else if (holdsColumns(whole, members, endsLine, target)) {
+            } else if (index instanceof FrameIndex.Unsaid
+                    ? holdsColumns(whole, members, endsLine, target)
+                    : haveSameLabels(members)) {
                 rows = byColumns(members);
             }
         } else if (!namesAreColumns && members.getLast().isArray()) {
@@ -72,7 +88,7 @@ final class PandasFrame {
                 rows = split(members);
             }
         }
-        return rows == null ? Optional.empty() : Optional.of(new PandasFrame(rows, target));
+        return rows == null ? Optional.empty() : Optional.of(new PandasFrame(rows, target, index));
     }
 
     boolean droppedIndex() {
@@ -86,27 +102,55 @@ final class PandasFrame {
         if (row == null) {
             return null;
         }
-        if (row.label() != null) {
-            dropLabel(row.label(), row.names());
-        }
-        rowsDone++;
         var line = new StringBuilder("{");
+        if (row.label() != null && index instanceof FrameIndex.Stored stored) {
+            appendLabel(row.label(), stored.column(), line);
+        } else if (row.label() != null && index instanceof FrameIndex.Unsaid unsaid) {
+            dropLabel(row.label(), row, unsaid);
+        }
         for (int i = 0; i < row.names().size(); i++) {
             JsonSlice value = row.values().get(i);
-            JsonStringEncoder.getInstance().quoteAsString(row.names().get(i), line.append(i == 0 ? "\"" : ",\""));
+            JsonStringEncoder.getInstance()
+                    .quoteAsString(row.names().get(i), line.append(line.length() == 1 ? "\"" : ",\""));
             line.append("\":").append(value.text(), value.from(), value.to() - value.from());
         }
         return line.append("}\n").toString();
     }
 
-    /** These orients do not save the index's name, so it may be a column that the table has and the frame seems to lack. */
-    private void dropLabel(String label, List<String> names) {
-        boolean mayBeAColumn = target != null && names.size() < target.size() && !label.equals("" + rowsDone);
-        if (mayBeAColumn || !UnnamedIndex.isRowNumber(label.toCharArray(), 0, label.length())) {
-            throw new BadRowException("this is a pandas frame whose index has values, such as " + Lexer.show(label)
-                    + ", that would be lost: make it a column with reset_index(), or save with orient=\"records\"");
+    /** JSON has only text for keys, so a label that spells a whole number is given as one. */
+    private static void appendLabel(String label, String column, StringBuilder line) {
+        String quote = JSON_INTEGER.matcher(label).matches() ? "" : "\"";
+        JsonStringEncoder.getInstance().quoteAsString(column, line.append('"'));
+        JsonStringEncoder.getInstance().quoteAsString(label, line.append("\":").append(quote));
+        line.append(quote);
+    }
+
+    /** Labels that look like row numbers may be ids or hours. Only a table with no place for them shows that they are not wanted. */
+    private void dropLabel(String label, Row row, FrameIndex.Unsaid unsaid) {
+        boolean mayBeAColumn =
+                target == null || unsaid.tableMayGainIt() || row.names().size() < target.size();
+        if ((mayBeAColumn && !row.knownUnnamed()) || !UnnamedIndex.isRowNumber(label)) {
+            throw new BadRowException("this is a pandas frame whose index has no name, and may hold data, such as "
+                    + Lexer.show(label) + ": " + INDEX_HINT);
         }
         droppedIndex = true;
+    }
+
+    /** Whether the objects can be the columns of a frame, which the user has said that the input is. */
+    private static boolean haveSameLabels(List<JsonSlice> members) throws IOException {
+        List<JsonSlice.Parts> columns = partsOfEach(members);
+        for (List<JsonSlice> cells = nextOfEach(columns); !cells.isEmpty(); cells = nextOfEach(columns)) {
+            if (!areOneRow(cells, members.size())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean areOneRow(List<JsonSlice> cells, int columns) {
+        return cells.size() == columns
+                && cells.stream()
+                        .allMatch(cell -> cell.name().equals(cells.getFirst().name()));
     }
 
     /** Objects with the same keys may be the columns of a frame, or the values of one row. */
@@ -131,8 +175,7 @@ final class PandasFrame {
         long count = 0;
         for (List<JsonSlice> cells = nextOfEach(columns); !cells.isEmpty(); cells = nextOfEach(columns), count++) {
             String label = cells.getFirst().name();
-            if (cells.size() < members.size()
-                    || cells.stream().anyMatch(cell -> !cell.name().equals(label))) {
+            if (!areOneRow(cells, members.size())) {
                 return false;
             }
             integers &= INTEGER.matcher(label).matches();
@@ -153,7 +196,7 @@ final class PandasFrame {
                 .orElse(null);
         if (takesNoObject != null && !integers) {
             throw new BadRowException("expected " + takesNoObject.type() + ", found an object")
-                    .withHint("if this is a pandas frame, make its index a column with reset_index()")
+                    .withHint("if this is a pandas frame, " + INDEX_HINT)
                     .within(takesNoObject.name());
         }
         boolean numbered = count > 0 && (counting || (integers && members.size() > 1));
@@ -234,7 +277,7 @@ final class PandasFrame {
             boolean labelled =
                     unnamed && !cells.isEmpty() && cells.getFirst().name().equals("index");
             String label = labelled ? cells.removeFirst().asText() : null;
-            return new Row(label, namesOf(cells), cells);
+            return new Row(label, true, namesOf(cells), cells);
         };
     }
 

@@ -6,12 +6,12 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.batch.UnnamedIndex;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.CharBuffer;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** JSON text in which each row is an object: the input itself, or its rows if all of it is one {@link PandasFrame}. */
@@ -19,7 +19,7 @@ final class RowText extends Reader {
     private final Reader source;
     private final @Nullable Schema target;
     private final int limitBytes;
-    private final Consumer<String> notes;
+    private final Reading reading;
 
     /** What was read to find out, which is the first value at most and a little more. */
     private char[] start = {};
@@ -29,11 +29,11 @@ final class RowText extends Reader {
     private @Nullable PandasFrame frame;
 
     /** @param limitBytes how much memory a frame's text may take */
-    RowText(Reader source, @Nullable Schema target, int limitBytes, Consumer<String> notes) {
+    RowText(Reader source, @Nullable Schema target, int limitBytes, Reading reading) {
         this.source = source;
         this.target = target;
         this.limitBytes = limitBytes;
-        this.notes = notes;
+        this.reading = reading;
     }
 
     @Override
@@ -49,7 +49,7 @@ final class RowText extends Reader {
             String line = frame.nextLine();
             if (line == null) {
                 if (frame.droppedIndex()) {
-                    notes.accept(UnnamedIndex.NOTE);
+                    reading.notes().accept(UnnamedIndex.NOTE);
                 }
                 return -1;
             }
@@ -86,7 +86,8 @@ final class RowText extends Reader {
             // Reading it as rows meets the same fault, and names its line.
             return null;
         }
-        return PandasFrame.of(new JsonSlice("", start, from, to), start[startLength - 1] == '\n', target)
+        return PandasFrame.of(
+                        new JsonSlice("", start, from, to), start[startLength - 1] == '\n', target, reading.index())
                 .orElse(null);
     }
 

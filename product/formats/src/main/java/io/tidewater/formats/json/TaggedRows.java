@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.rows.Times;
@@ -15,9 +16,11 @@ import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Rejections;
 import java.io.IOException;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,9 +51,11 @@ public final class TaggedRows {
         widestItem = Budget.widestItem(new Type.Struct(target.fields()));
     }
 
-    public static RowBatch decode(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
+    public static RowBatch decode(
+            byte[] bytes, Schema target, int limitBytes, Rounding rounding, Rejections rejections) {
         try (JsonParser parser = JsonInput.FACTORY.createParser(bytes)) {
-            return new TaggedRows(parser, target, limitBytes).readAll(target, new Budget(limitBytes), rejections);
+            return new TaggedRows(parser, target, limitBytes)
+                    .readAll(RowBatch.builder(target, rounding), new Budget(limitBytes), rejections);
         } catch (IOException e) {
             throw JsonInput.invalid(e);
         }
@@ -82,11 +87,10 @@ public final class TaggedRows {
         }
     }
 
-    private RowBatch readAll(Schema target, Budget kept, Rejections rejections) throws IOException {
+    private RowBatch readAll(RowBatchBuilder rows, Budget kept, Rejections rejections) throws IOException {
         if (parser.nextToken() != JsonToken.START_ARRAY) {
             throw new BadRowException("the rows must be a JSON array");
         }
-        RowBatchBuilder rows = RowBatch.builder(target);
         for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
             ofRow.reset();
             unreadable = null;
@@ -188,6 +192,8 @@ public final class TaggedRows {
                 case "date" -> LocalDate.parse(text);
                 case "timestamp" -> LocalDateTime.parse(text);
                 case "timestamptz" -> OffsetDateTime.parse(text).toInstant();
+                case "timestamp with nanoseconds" ->
+                    DateTimeFormatter.ISO_DATE_TIME.parseBest(text, Instant::from, LocalDateTime::from);
                 default -> throw new BadRowException("no column holds the " + tag + " " + Lexer.show(text));
             };
         } catch (DateTimeException e) {

@@ -2,6 +2,7 @@ package io.tidewater.formats.text;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Field;
@@ -20,15 +21,17 @@ public abstract class TextBatchReader implements BatchReader {
     protected final Budget budget;
 
     protected final RowBatchBuilder rows;
+    protected final TextValues values;
 
     /** A key that a map has twice is the one fault that appending a value does not find. */
     private final boolean hasMaps;
 
     private long[] lines = new long[16];
 
-    protected TextBatchReader(Schema target, Budget budget) {
+    protected TextBatchReader(Schema target, Budget budget, TextValues values, Rounding rounding) {
         this.budget = budget;
-        rows = RowBatch.builder(target);
+        this.values = values;
+        rows = RowBatch.builder(target, rounding);
         hasMaps = hasMaps(target.fields());
     }
 
@@ -51,6 +54,12 @@ public abstract class TextBatchReader implements BatchReader {
     }
 
     protected final RowBatch readUpTo(long bytes) throws IOException {
+        RowBatch batch = readRows(bytes);
+        values.checkColumns();
+        return batch;
+    }
+
+    private RowBatch readRows(long bytes) throws IOException {
         budget.reset();
         try {
             for (int row = 0; budget.spent() < bytes && readRow(); row++) {

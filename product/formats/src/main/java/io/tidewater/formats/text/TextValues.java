@@ -3,16 +3,39 @@ package io.tidewater.formats.text;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.PlainText;
-import io.tidewater.api.rows.ValueText;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.EpochUnit;
-import org.jspecify.annotations.Nullable;
+import io.tidewater.formats.batch.Reading;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
-/** A value of a text file, where a number may have been declared to be a time. */
+/** Reads the values of one text input, with what its user has said about times and bytes. */
 public final class TextValues {
-    private TextValues() {}
+    /**
+     * Programs send Base64 in requests of a single row, where a short value is often hexadecimal by chance. This many digits are
+     * so less than once in a billion.
+     */
+    private static final int DIGITS_BEYOND_CHANCE = 16;
+
+    private final Reading reading;
+    private final int digitsInDoubt;
+    private final Map<Field, BinaryText> binaries = new LinkedHashMap<>();
+
+    private TextValues(Reading reading, int digitsInDoubt) {
+        this.reading = reading;
+        this.digitsInDoubt = digitsInDoubt;
+    }
+
+    public static TextValues ofFile(Reading reading) {
+        return new TextValues(reading, 1);
+    }
+
+    public static TextValues ofRequest(Reading reading) {
+        return new TextValues(reading, DIGITS_BEYOND_CHANCE);
+    }
 
     public static boolean isTime(Type type) {
         return type.kind() == Type.Kind.DATE
@@ -29,11 +52,30 @@ public final class TextValues {
         return true;
     }
 
-    /** An object that a column of this type takes. */
-    public static Object parse(Type type, String text, @Nullable EpochUnit epochUnit) {
-        if (!isTime(type) || !EpochUnit.isCount(text)) {
-            return ValueText.parse(type, text);
+    /** Appends a value in any spelling that the column takes. */
+    public void append(String text, ColumnBuilder out) {
+        Type type = out.field().type();
+        if (type.kind() == Type.Kind.BINARY) {
+            out.append(binaries.computeIfAbsent(out.field(), _ -> new BinaryText(reading.binary()))
+                    .parse(text));
+        } else {
+            out.append(isTime(type) && EpochUnit.isCount(text) ? timeOf(text, type) : text);
         }
+    }
+
+    /** Makes the checks that need a whole column. No batch may be sent before it has passed them. */
+    void checkColumns() {
+        binaries.forEach((field, column) -> {
+            try {
+                column.refuseIfInDoubt(digitsInDoubt);
+            } catch (BadRowException e) {
+                throw e.within(field.name());
+            }
+        });
+    }
+
+    private Object timeOf(String text, Type type) {
+        EpochUnit epochUnit = reading.epochUnit();
         if (epochUnit == null) {
             throw new BadRowException(
                     Lexer.show(text) + " is not a valid " + type + ": it is a number, and nothing says"

@@ -10,6 +10,7 @@ import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
+import io.tidewater.core.rows.RowChecker;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.protocol.routing.Caller;
@@ -70,21 +71,22 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
             Executor bulk,
             BooleanSupplier placeIsTaken,
             Function<TableDefinition, CompletableFuture<T>> send) {
-        Function<TableDefinition, T> sendIn = table -> exchange.await(
-                exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
+        Function<TableDefinition, T> sendIn = table -> {
+            refuseIfNew(
+                    exchange,
+                    () -> RowFormats.checkGainedDoubles(formatOf(exchange), rows, table, RowChecker.MOST_DECODED_BYTES),
+                    bulk,
+                    placeIsTaken);
+            return exchange.await(
+                    exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
+        };
         if (formatOf(exchange) == RowFormat.ARROW) {
             if (rows.length == 0) {
                 throw new TidewaterException(
                         ErrorCode.BAD_ROWS,
                         "the Arrow stream is empty, and has no end marker: its producer may have died. To send no rows, leave out the content type");
             }
-            try {
-                exchange.await(CompletableFuture.runAsync(() -> ArrowReader.checkBody(rows, known), bulk));
-            } catch (TidewaterException refused) {
-                if (refused.code() != ErrorCode.BAD_ROWS || !placeIsTaken.getAsBoolean()) {
-                    throw refused;
-                }
-            }
+            refuseIfNew(exchange, () -> ArrowReader.checkBody(rows, known), bulk, placeIsTaken);
         }
         try {
             return sendIn.apply(known);
@@ -99,6 +101,17 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
                     .filter(later -> later.schemaId() > known.schemaId())
                     .map(sendIn)
                     .orElseThrow(() -> refused);
+        }
+    }
+
+    /** Makes a check that the owner will not. Rows that fail it are still sent if they can only be a repeat. */
+    private static void refuseIfNew(Exchange exchange, Runnable check, Executor bulk, BooleanSupplier placeIsTaken) {
+        try {
+            exchange.await(CompletableFuture.runAsync(check, bulk));
+        } catch (TidewaterException refused) {
+            if (refused.code() != ErrorCode.BAD_ROWS || !placeIsTaken.getAsBoolean()) {
+                throw refused;
+            }
         }
     }
 

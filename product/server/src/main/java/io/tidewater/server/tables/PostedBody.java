@@ -37,18 +37,18 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
     @Override
     public CompletableFuture<byte[]> encodeFor(TableDefinition table) {
         if (!input.isArrow()) {
-            return encode(table.schema());
+            return encode(table);
         }
         return withMemory(0, () -> {
                     input.checkNotes(table);
-                    return table.schema();
+                    return table;
                 })
                 .thenCompose(this::encode);
     }
 
     @Override
     public CompletableFuture<byte[]> encodeRepeatFor(TableDefinition table) {
-        return encode(table.schema());
+        return encode(table);
     }
 
     @Override
@@ -58,22 +58,22 @@ record PostedBody(Exchange exchange, WholeInput input, DecodingMemory memory, Ex
                 return Futures.completed(found);
             }
             Schema gained = table.history().with(found.get());
-            return encode(gained)
+            return encode(table.withSchema(gained))
                     .thenApplyAsync(rows -> BatchCodec.validate(gained, rows) == 0 ? Optional.empty() : found, bulk);
         });
     }
 
-    private CompletableFuture<byte[]> encode(Schema schema) {
-        return encode(schema, usualBytes())
+    private CompletableFuture<byte[]> encode(TableDefinition table) {
+        return encode(table, usualBytes())
                 .exceptionallyCompose(failure ->
                         has(failure, ErrorCode.LIMIT_EXCEEDED) && usualBytes() < RowChecker.MOST_DECODED_BYTES
-                                ? encode(schema, RowChecker.MOST_DECODED_BYTES)
+                                ? encode(table, RowChecker.MOST_DECODED_BYTES)
                                 : Futures.failed(failure));
     }
 
-    private CompletableFuture<byte[]> encode(Schema schema, int limitBytes) {
+    private CompletableFuture<byte[]> encode(TableDefinition table, int limitBytes) {
         return withMemory(limitBytes, () -> {
-            byte[] batch = BatchCodec.encode(input.decode(schema, limitBytes));
+            byte[] batch = BatchCodec.encode(input.decode(table, limitBytes));
             BatchCodec.checkSize(batch.length);
             exchange.countBytes(batch.length - input.plainBytes());
             return batch;

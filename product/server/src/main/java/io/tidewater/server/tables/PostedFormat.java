@@ -2,10 +2,12 @@ package io.tidewater.server.tables;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Rounding;
+import io.tidewater.formats.Compression;
 import io.tidewater.formats.FileFormat;
-import io.tidewater.formats.Gunzip;
 import io.tidewater.formats.batch.Defaults;
 import io.tidewater.formats.batch.EpochUnit;
+import io.tidewater.formats.batch.FrameIndex;
 import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.Notation;
@@ -16,7 +18,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,24 +28,28 @@ import java.util.stream.Stream;
 /** How a post's body is to be read, by its {@code Content-Type} and the query parameters that stand for a load's flags. */
 record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading reading) {
     private static final String TSV = "text/tab-separated-values";
-    private static final List<String> CSV_PARAMETERS =
-            List.of("skip_lines", "encoding", "date_order", "decimal_mark", "quoting", "keep_empty_rows");
-    private static final String[] PARAMETERS =
-            Stream.concat(CSV_PARAMETERS.stream(), Stream.of("epoch_unit")).toArray(String[]::new);
+    private static final List<String> CSV_PARAMETERS = List.of(
+            "skip_lines",
+            "header",
+            "separator",
+            "encoding",
+            "date_order",
+            "decimal_mark",
+            "quoting",
+            "null",
+            "keep_empty_rows");
+    private static final List<String> TEXT_PARAMETERS = List.of("epoch_unit", "binary");
+    private static final String CUT_NANOSECONDS = "cut_nanoseconds";
+    private static final String INDEX = "index";
+    private static final String[] PARAMETERS = Stream.of(
+                    CSV_PARAMETERS, TEXT_PARAMETERS, List.of(INDEX, CUT_NANOSECONDS))
+            .flatMap(List::stream)
+            .toArray(String[]::new);
     private static final Pattern CHARSET = Pattern.compile(";\\s*charset=\"?([^\";\\s]+)");
+
+    /** The flags that take a value. A refusal of nanoseconds already speaks to every kind of writer. */
     private static final Pattern FLAG = Pattern.compile(
-            "(?:the append command )?--(" + String.join("|", PARAMETERS).replace('_', '-') + ")\\b( ?)");
-
-    private static final int MAGIC_BYTES = 10;
-    private static final String UNPACK = ", which a post cannot be: send the rows plain or gzipped";
-
-    /** By their first bytes. No body has the start of two. */
-    private static final Map<Pattern, String> OTHER_KINDS = Map.of(
-            Pattern.compile("PK\\x03\\x04"), "a zip archive" + UNPACK,
-            Pattern.compile("BZh[1-9]1AY&SY"), "compressed with bzip2" + UNPACK,
-            Pattern.compile("\\xFD7zXZ\\x00"), "compressed with xz" + UNPACK,
-            Pattern.compile("\\x28\\xB5\\x2F\\xFD"), "compressed with zstd" + UNPACK,
-            Pattern.compile("PAR1\\x15"), "a Parquet file: load it with `tidewater append`, or post it as Arrow");
+            "(?:the append command )?--(?!cut)(" + String.join("|", PARAMETERS).replace('_', '-') + ")\\b( ?)");
 
     /** {@code notes} hears of what the reading leaves out. */
     static PostedFormat of(Exchange exchange, Consumer<String> notes) {
@@ -58,8 +63,12 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
             default -> FileFormat.JSONL;
         };
         for (String name : PARAMETERS) {
-            boolean applies =
-                    format == FileFormat.CSV || (format == FileFormat.JSONL && !CSV_PARAMETERS.contains(name));
+            boolean applies = name.equals(CUT_NANOSECONDS)
+                    || switch (format) {
+                        case CSV -> !name.equals(INDEX);
+                        case JSONL -> !CSV_PARAMETERS.contains(name);
+                        case ARROW -> false;
+                    };
             if (!applies && given.text(name).isPresent()) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST,
@@ -73,27 +82,41 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
                         .map(PostedFormat::charsetNamed)
                         .orElse(StandardCharsets.UTF_8),
                 given.number("skip_lines", 0, 1_000_000).orElse(0L).intValue(),
+                given.choice("header", List.of(true, false))
+                        .or(() -> headerIn(header))
+                        .orElse(null),
+                given.choice("separator", List.of(CsvOptions.Separator.values()))
+                        .orElse(null),
                 new Notation(
                         given.choice("date_order", List.of(Notation.DateOrder.values()))
                                 .orElse(null),
                         given.choice("decimal_mark", List.of(Notation.DecimalMark.values()))
                                 .orElse(null)),
                 given.choice("quoting", List.of(CsvOptions.Quoting.values())).orElse(null),
-                type.equals(TSV) ? Character.valueOf('\t') : null,
-                false,
+                given.text("null").orElse(null),
                 given.choice("keep_empty_rows", List.of(true, false)).orElse(false)
                         ? new CsvOptions.EmptyRows.Kept()
                         : new CsvOptions.EmptyRows.Skipped(
                                 _ -> notes.accept(
                                         "Skipped rows of empty cells. ?keep_empty_rows=true stores them as nulls."),
                                 () -> {}),
-                null);
-        EpochUnit unit = given.choice("epoch_unit", List.of(EpochUnit.values())).orElse(null);
-        return new PostedFormat(
-                format,
-                format != FileFormat.JSONL || type.contains("json"),
-                csv,
-                new Reading(Defaults.NONE, unit, notes));
+                new CsvOptions.Origin(type.equals(TSV) ? CsvOptions.Separator.TAB : null, false, null));
+        var reading = new Reading(
+                Defaults.NONE,
+                given.choice("epoch_unit", List.of(EpochUnit.values())).orElse(null),
+                given.choice("binary", List.of(Reading.BinarySpelling.values())).orElse(null),
+                FrameIndex.parse(given.text(INDEX).orElse(null)),
+                Rounding.USUAL.cuttingNanoseconds(
+                        given.choice(CUT_NANOSECONDS, List.of(true, false)).orElse(false)),
+                notes);
+        return new PostedFormat(format, format != FileFormat.JSONL || type.contains("json"), csv, reading);
+    }
+
+    /** RFC 4180 lets the media type say it. */
+    private static Optional<Boolean> headerIn(String contentType) {
+        return contentType.contains("header=present")
+                ? Optional.of(true)
+                : contentType.contains("header=absent") ? Optional.of(false) : Optional.empty();
     }
 
     /** A reader's refusal, with advice for a post in place of that for the command line. */
@@ -101,20 +124,22 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
         if (refusal.code() != ErrorCode.BAD_ROWS) {
             return refusal;
         }
-        String start = new String(body, 0, Math.min(body.length, MAGIC_BYTES), StandardCharsets.ISO_8859_1);
-        for (var kind : OTHER_KINDS.entrySet()) {
-            if (kind.getKey().matcher(start).lookingAt()) {
-                return new TidewaterException(ErrorCode.BAD_ROWS, "the body is " + kind.getValue());
-            }
+        if (new String(body, 0, Math.min(body.length, 5), StandardCharsets.ISO_8859_1).equals("PAR1\u0015")) {
+            return new TidewaterException(
+                    ErrorCode.BAD_ROWS,
+                    "the body is a Parquet file: load it with `tidewater append`, or post it as Arrow");
         }
-        String message = FLAG.matcher(String.valueOf(refusal.getMessage()))
+        String message = FLAG.matcher(String.valueOf(refusal.getMessage())
+                        .replace("--no-header", "?header=false")
+                        .replace("--header", "?header=true")
+                        .replace("--null '\\N'", "?null=%5CN"))
                 .replaceAll(flag ->
                         "?" + flag.group(1).replace('-', '_') + (flag.group(2).isEmpty() ? "=N" : "="));
         // A refusal that names a column is of a body that was JSON after all.
         if (!declared && !message.contains(", column \"")) {
             message +=
                     ". The body was read as JSON: for another format, send Content-Type: text/csv or " + Answer.ARROW;
-        } else if (format == FileFormat.CSV && !Gunzip.isGzipped(body) && isOneLine(body)) {
+        } else if (format == FileFormat.CSV && !Compression.isCompressed(body) && isOneLine(body)) {
             message += ". The body has no line break: curl's -d drops them, and --data-binary keeps them";
         }
         return new TidewaterException(ErrorCode.BAD_ROWS, message);

@@ -10,7 +10,7 @@ import io.tidewater.core.connection.Poster;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.memory.DecodingMemory;
 import io.tidewater.core.memory.MemoryPool;
-import io.tidewater.formats.Gunzip;
+import io.tidewater.formats.Compression;
 import io.tidewater.formats.WholeInput;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.access.Role;
@@ -114,7 +114,7 @@ public final class RowsApi {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "the body is empty: send rows as JSON, CSV or Arrow");
         }
         String encoding = exchange.header("content-encoding");
-        if (encoding != null && !encoding.equalsIgnoreCase("identity") && !Gunzip.isGzipped(bytes)) {
+        if (encoding != null && !encoding.equalsIgnoreCase("identity") && !Compression.isCompressed(bytes)) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "the Content-Encoding is gzip, but the body is not gzipped");
         }

@@ -13,6 +13,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.client.transaction.PartWriter;
 import io.tidewater.client.transaction.TransactionWriter;
 import io.tidewater.client.transaction.Transactions;
+import io.tidewater.formats.RowFormats;
 import io.tidewater.server.calls.LargeReplies;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
@@ -35,9 +36,6 @@ public final class TransactionsApi {
 
     /** A table that cannot merge must not keep a stored commit from its reply. */
     private static final int PUBLISHING_SECONDS = 10;
-
-    /** The bytes of white space and of byte-order marks, in UTF-8 and UTF-16. */
-    private static final String BLANKS = " \t\r\n\0\357\273\277\376\377";
 
     record Opened(String handle, long commits, @Nullable String cursor) {}
 
@@ -97,10 +95,6 @@ public final class TransactionsApi {
         byte[] rows = exchange.takeBody();
         Optional<String> replace = given.soleText("replace");
         if (replace.isPresent()) {
-            // Senders give an empty file the same bytes as no body at all.
-            if (IntStream.range(0, rows.length).allMatch(at -> BLANKS.indexOf(rows[at] & 0xFF) >= 0)) {
-                throw replacesByNothing("the body is empty");
-            }
             replace(exchange, writer, rows, replace.get());
             return committed(handle, writer);
         }
@@ -137,6 +131,10 @@ public final class TransactionsApi {
         Parameters given = exchange.parameters();
         TableDefinition current = client.describe(exchange);
         TableDefinition table = writer.view(current);
+        if (exchange.await(CompletableFuture.supplyAsync(
+                () -> RowFormats.hasNoRows(ClientLogic.formatOf(exchange), rows, table.schema()), bulk))) {
+            throw replacesByNothing("the body has no rows");
+        }
         List<Integer> readings = readingsOf(current, table.schemaId());
         Function<TableDefinition, TransactionWriter> holder =
                 in -> client.transactions(exchange).resume(in, given.path("name"), CommitHandle.parse(writer.right()));
