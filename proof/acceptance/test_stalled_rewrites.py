@@ -101,6 +101,17 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
         read_with_pyiceberg.pinned(receipt)
 
 
+def test_an_added_column_turns_nobody_away(cluster: FrailCluster, tw: Client) -> None:
+    table = "stalled.added"
+    change_and_stall(cluster, tw, table, lambda: tw.add_column(table, "status", "string"))
+    append(tw, table, {"id": 2, "status": "ok"})
+
+    receipt = tw.checkpoint(table)
+
+    assert (in_catalog(table, "status = 'ok'"), in_catalog(table, "status is null")) == (1, 1)
+    assert read_with_polars.pinned(receipt).filter(pl.col("status").is_null()).collect()["id"].to_list() == [1]
+
+
 def test_a_dropped_column_turns_nobody_away(cluster: FrailCluster, tw: Client) -> None:
     table = "stalled.dropped"
     change_and_stall(cluster, tw, table, lambda: [tw.drop_column(table, column) for column in ("x", "s.a")])
@@ -134,11 +145,19 @@ def assert_refused(table: Table, snapshot: int, where: str) -> None:
         table.scan(snapshot_id=snapshot).to_arrow()
 
 
+def assert_withheld(table: Table, snapshot: int, where: str = "colour = 'red'") -> None:
+    scan = table.scan(where, snapshot_id=snapshot)
+    for read in (scan.count, scan.to_arrow, lambda: list(scan.to_arrow_batch_reader())):
+        with pytest.raises(ValueError, match="read-this-snapshot-with-spark"):
+            read()
+
+
 def test_pyiceberg_follows_a_snapshot_with_older_files_but_cannot_travel_to_it(
     cluster: FrailCluster, tw: Client, spark: SparkSession
 ) -> None:
     table = "stalled.travelled"
     change_and_stall(cluster, tw, table, lambda: tw.add_column(table, "status", "string"))
+    tw.widen_column(table, "x", "double")
     during = append(tw, table, {"id": 2, "status": "ok"})
     cluster.proxy.mischief = behave
     readable_checkpoint(tw, table)
@@ -160,14 +179,17 @@ def test_pyiceberg_cannot_travel_to_where_a_name_in_another_case_meant_another_c
 ) -> None:
     table, cluster.proxy.mischief = "stalled.recased", behave
     tw.create_table(table, {"id": "int64", "colour": "string", "shade": "string"})
-    first = append(tw, table, {"id": 1, "colour": "red"})
+    # So many move the first ones out of the metadata file.
+    first, *_ = [append(tw, table, {"id": 1, "colour": "red"}) for _ in range(20)]
     tw.rename_column(table, "colour", "former")
     tw.rename_column(table, "shade", "Colour")
 
-    assert_refused(by_name(table), first, "id = 1")
+    assert_withheld(by_name(table), first, "id = 1")
 
 
-def test_pyiceberg_cannot_travel_to_where_a_name_meant_another_column(cluster: FrailCluster, tw: Client) -> None:
+def test_pyiceberg_cannot_travel_to_where_a_name_meant_another_column(
+    cluster: FrailCluster, tw: Client, spark: SparkSession
+) -> None:
     table, cluster.proxy.mischief = "stalled.swapped", behave
     tw.create_table(table, {"id": "int64", "colour": "string", "shade": "string"})
     first = append(tw, table, {"id": 1, "colour": "red"})
@@ -177,9 +199,9 @@ def test_pyiceberg_cannot_travel_to_where_a_name_meant_another_column(cluster: F
     tw.rename_column(table, "shade", "colour")
 
     loaded = by_name(table)
-    assert_refused(loaded, first, "colour is null")
-    with pytest.raises(pa.ArrowNotImplementedError):
-        loaded.scan("colour = 'red'", snapshot_id=first).to_arrow()
+    assert_withheld(loaded, first)
+    assert_withheld(StaticTable.from_metadata(tw.checkpoint(table).metadata_location, loaded.io.properties), first)
+    assert spark.sql(f"select id from tidewater.{table} version as of {first} where colour = 'red'").count() == 1
     assert loaded.scan().to_arrow().to_pylist() == [{"id": 1, "former": "red", "colour": None}]
 
 

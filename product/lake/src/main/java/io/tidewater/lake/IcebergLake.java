@@ -6,6 +6,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
@@ -19,9 +20,9 @@ import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.commit.VersionNames;
-import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
+import io.tidewater.lake.history.ReaderLibrary;
 import io.tidewater.lake.history.WholeHistory;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
@@ -48,6 +49,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntSupplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,7 @@ public final class IcebergLake implements Lake {
     private final Sifter sifter;
     private final Committer committer;
     private final VersionCounter counter;
+    private volatile IntSupplier level = () -> Levels.LOWEST;
     private volatile RecentFiles recent = new RecentFiles(0);
 
     /**
@@ -97,7 +100,7 @@ public final class IcebergLake implements Lake {
         this.decoding = decoding;
         this.versions = new VersionCache(store, executor, cacheBytes);
         this.manifests = new Manifests(store);
-        this.commits = new Commit.Factory(store, versions, specs, executor);
+        this.commits = new Commit.Factory(store, versions, specs, executor, () -> level.getAsInt());
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, history, maintenance);
@@ -113,6 +116,11 @@ public final class IcebergLake implements Lake {
         return new IcebergLake(objects, pool, pool, pool, Runnable::run, 1 << 20, History.DEFAULT_KEEP);
     }
 
+    /** Lets new versions hold what the cluster's level allows. Until then they hold only what every release can read. */
+    public void followLevel(IntSupplier current) {
+        level = current;
+    }
+
     /** Has scans read files from memory for a moment after they are made. */
     public void holdRecentFiles(long maxBytes) {
         recent = new RecentFiles(maxBytes);
@@ -126,7 +134,7 @@ public final class IcebergLake implements Lake {
     @Override
     public Iterator<Encoded> join(
             TableDefinition table, List<Block> rows, String keyPrefix, int pieces, Effort effort) {
-        var joiner = new BlockJoiner(table, blocks, rows, FileSchemas.marked(table, keyPrefix) + "d", pieces, effort);
+        var joiner = new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces, effort);
         // Not a mapped iterator, which would encode a step when it is asked whether there is one.
         return new Iterator<>() {
             @Override
@@ -156,9 +164,8 @@ public final class IcebergLake implements Lake {
     @Override
     public CompletableFuture<Version> commit(
             TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
-        TableDefinition next = change instanceof TableChange.Alter alter ? alter.to() : table;
         return committer
-                .commit(table, parent, change, FileSchemas.marked(next, keyPrefix), nowMillis, sink)
+                .commit(table, parent, change, keyPrefix, nowMillis, sink)
                 .thenApply(version -> {
                     version.uploads().stream()
                             .filter(upload -> Manifest.Kind.FRESH.names(upload.key()))
@@ -191,13 +198,7 @@ public final class IcebergLake implements Lake {
             TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
         return versions.fetch(base)
                 .thenComposeAsync(
-                        contents -> rewriter.rewrite(
-                                table,
-                                specs.of(table),
-                                contents,
-                                FileSchemas.marked(table, keyPrefix),
-                                nowMillis,
-                                sink),
+                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, sink),
                         executor);
     }
 
@@ -225,15 +226,8 @@ public final class IcebergLake implements Lake {
             Sink sink) {
         Sifter.Reach reach = drops ? Sifter.Reach.DROP_SOME : Sifter.Reach.SPLIT_SOME;
         return versions.fetch(base)
-                .thenCompose(contents -> sifter.sift(
-                        table,
-                        specs.of(table),
-                        contents,
-                        removal,
-                        reach,
-                        FileSchemas.marked(table, keyPrefix),
-                        nowMillis,
-                        sink))
+                .thenCompose(contents ->
+                        sifter.sift(table, specs.of(table), contents, removal, reach, keyPrefix, nowMillis, sink))
                 .thenApply(sifted -> sifted);
     }
 
@@ -307,8 +301,8 @@ public final class IcebergLake implements Lake {
 
     /** That file's JSON as {@link WholeHistory#of} gives it. The file holds only the newest snapshots. */
     public CompletableFuture<List<byte[]>> withHistory(
-            String metadataKey, byte[] stored, boolean onlyCurrent, boolean forPyIceberg, Set<String> lost) {
-        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, forPyIceberg, lost);
+            String metadataKey, byte[] stored, boolean onlyCurrent, ReaderLibrary reader, Set<String> lost) {
+        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, reader, lost);
     }
 
     /**

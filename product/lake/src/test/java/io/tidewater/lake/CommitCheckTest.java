@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.commit.Commit;
@@ -153,7 +154,11 @@ class CommitCheckTest {
 
     private void assertRefusedToBuild(Consumer<Commit> build) {
         var commits = new Commit.Factory(
-                store, new VersionCache(store, Runnable::run, 1 << 20), new PartitionSpecs(), Runnable::run);
+                store,
+                new VersionCache(store, Runnable::run, 1 << 20),
+                new PartitionSpecs(),
+                Runnable::run,
+                () -> Levels.LOWEST);
         assertRefused(() -> Futures.await(
                 commits.after(table.base, table.definition, table.nextPrefix(), table.nowMillis, commit -> {
                     build.accept(commit);

@@ -2,7 +2,6 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -30,8 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The model is the batches as they were written, which are read by field id. */
 class DrawnChangesTest {
@@ -110,57 +107,17 @@ class DrawnChangesTest {
     }
 
     @Test
-    void aHundredColumnsThatAreGainedBetweenTwoRoundsRewriteOldRowsOnce() {
+    void aWriterThatBringsOneColumnAfterEachRoundHasNoRowRewritten() {
         table.append(Rows.edges(table.schema(), 50, new Random(1)));
         table.change(new DefinitionChange.GainColumns(true));
 
         for (int column = 0; column < 100; column++) {
-            table.redefine(table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT)));
-        }
-        table.maintain();
-
-        assertThat(table.rewrittenRows).isEqualTo(50);
-        assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "K121: each gained column can cost a rewrite", withExceptions = MultipleFailuresError.class)
-    void aWriterThatBringsOneColumnAfterEachRoundDoesNotHaveOldRowsRewrittenForEach() {
-        table.append(Rows.edges(table.schema(), 50, new Random(1)));
-        table.change(new DefinitionChange.GainColumns(true));
-        int columns = 30;
-
-        for (int column = 0; column < columns; column++) {
             table.redefine(table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT)));
             table.maintain();
         }
 
-        assertThat(table.rows()).hasSize(50);
-        assertSoftly(fault -> fault.assertThat(table.rewrittenRows).isLessThan(columns * 50L));
-    }
-
-    /** Each burst brings 25 columns, of which the last comes while the round for the others is under way. */
-    @Test
-    void aHundredColumnsThatAreGainedInADayRewriteOldRowsOnceForEachRoundThatFindsSome() {
-        table.append(Rows.edges(table.schema(), 50, new Random(1)));
-        table.change(new DefinitionChange.GainColumns(true));
-
-        for (int column = 0; column < 100; column++) {
-            Rewrite underWay = column % 25 == 24 ? table.startRewrite() : null;
-            table.redefine(table.definition.withSchema(table.schema().addColumn("gained" + column, Type.INT)));
-            if (underWay != null) {
-                table.finish(underWay);
-                assertThat(table.base.wantsMaintenance()).isTrue();
-            }
-            table.advance(Duration.ofMinutes(14));
-        }
-        assertThat(table.rewrittenRows).isEqualTo(4 * 50);
-
-        table.maintain();
-        table.change(new DefinitionChange.GainColumns(false));
-        table.maintain();
-        assertThat(table.rewrittenRows).isEqualTo(5 * 50);
-        assertThat(table.stock().files()).allMatch(file -> file.location().contains("-s100-"));
+        assertThat(table.rewrittenRows).isZero();
+        assertThat(table.stock().rows()).hasSize(50).isEqualTo(table.rows());
     }
 
     @ParameterizedTest

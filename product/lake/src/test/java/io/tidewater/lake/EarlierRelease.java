@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
@@ -74,7 +75,11 @@ final class EarlierRelease {
     private static Commit.Factory commitsOf(TestTable table) {
         var store = new LakeStore(table.store);
         return new Commit.Factory(
-                store, new VersionCache(store, Runnable::run, 1 << 20), new PartitionSpecs(), Runnable::run);
+                store,
+                new VersionCache(store, Runnable::run, 1 << 20),
+                new PartitionSpecs(),
+                Runnable::run,
+                () -> Levels.LOWEST);
     }
 
     private static void publish(TestTable table, Merge merge, Upload upload, Manifest manifest) {

@@ -22,12 +22,14 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
@@ -38,7 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
-/** Stock readers misread files that lack a column, and some that earlier releases wrote. */
+/** Stock readers misread files that have a column in a narrower type, and some that earlier releases wrote. */
 class OutdatedFilesTest {
     /** More than a round reads on any heap. */
     private static final int LARGE_FILE_MEBIBYTES = 170;
@@ -46,11 +48,11 @@ class OutdatedFilesTest {
     private int nextId;
 
     @Test
-    void everyFileGainsAnAddedColumnInBoundedRoundsAndFollowersSeeNoRowTwice() {
-        var table = new TestTable("id long, part int", "part");
+    void everyFileIsWrittenAgainInBoundedRoundsAndFollowersSeeNoRowTwice() {
+        var table = new TestTable("id int, part int", "part");
         table.append(rows(table, 1500));
         long followed = table.base.snapshotId();
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
         List<String> rows = table.rows();
 
         while (table.base.wantsMaintenance()) {
@@ -66,15 +68,38 @@ class OutdatedFilesTest {
         assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
     }
 
-    @Test
-    void aVersionAsksReadersToWaitUntilEveryFileHasAnAddedColumn() {
-        var table = new TestTable("id long, part int");
-        table.append(rows(table, 1));
+    @ParameterizedTest
+    @CsvSource({"x, string", "x, struct<a int>", "s.b, long", "x, list<int>"})
+    void anAddedColumnRewritesNothingAndTurnsNoReaderAway(String path, String type) {
+        var table = new TestTable("id long, s struct<a int>");
+        table.append(Rows.edges(table.schema(), 5, new Random(1)));
+        List<String> before = keysOf(table);
 
-        table.alter(table.schema().addColumn("status", Type.STRING));
-        renew(table);
+        table.alter(table.schema().addColumn(path, Type.parse(type)));
 
-        assertThat(highestIds(table)).containsOnly(3);
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
+        table.finish(table.startRewrite());
+        assertThat(keysOf(table)).isEqualTo(before);
+        assertThat(table.stock().rows()).hasSize(5).isEqualTo(table.rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"x = 1.5, 1", "x != 1.5, 0", "x > 1, 1", "not (x > 2), 1", "x is not null, 1", "'x in (0, 1.5)', 1"})
+    void aFilterOnAnAddedColumnOpensNoOlderFile(String filter, int rows) {
+        var table = new TestTable("id long, x double");
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(0, 1.5)));
+        table.alter(table.schema().dropColumn("x"));
+        table.alter(table.definition.history().withUnusedIds(table.schema().addColumn("x", Type.DOUBLE)));
+        String older = keysOf(table).getFirst();
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(1, 1.5)));
+        assertThat(table.rows("x is null")).hasSize(1);
+        assertThat(table.rows("x = 7 or id = 0")).hasSize(1);
+        table.store.forgetReads();
+
+        assertThat(table.rows(filter)).hasSize(rows);
+        assertThat(table.store.reads).doesNotContain(older);
+        table.delete(filter);
+        assertThat(table.summary()).containsEntry("total-records", Integer.toString(2 - rows));
     }
 
     @ParameterizedTest
@@ -85,7 +110,7 @@ class OutdatedFilesTest {
         "x struct<a struct<b float>>, x.a.b, double",
         "'x list<decimal(5,2)>', x.element, 'decimal(6,2)'"
     })
-    void andUntilEveryFileHasAWidenedType(String column, String path, String wider) {
+    void aVersionAsksReadersToWaitUntilEveryFileHasAWidenedType(String column, String path, String wider) {
         var table = new TestTable("id long, " + column);
         RowBatch narrow = Rows.of(Schema.parse("id long"), 1, _ -> List.of(0)).project(table.schema());
         table.append(narrow);
@@ -99,6 +124,24 @@ class OutdatedFilesTest {
                 .extracting(key -> ParquetReader.ofDataFile(key, 1, table.store.objects.get(key))
                         .storedSchema())
                 .containsOnly(table.schema());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3", "5, 2"})
+    void aMetadataFileWithholdsTheSnapshotsOfARewriteOnceEveryNodeUnderstandsThat(int level, int open) {
+        var table = new TestTable("x float");
+        table.lake.followLevel(() -> level);
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(0.1f)));
+
+        table.alter(table.schema().widen("x", Type.DOUBLE));
+        renew(table);
+
+        String stored = new String(table.store.objects.get(table.base.metadataKey()), StandardCharsets.UTF_8);
+        assertThat(TableMetadataParser.fromJson(stored).snapshots())
+                .filteredOn(snapshot -> snapshot.manifestListLocation().startsWith(FakeStore.ROOT))
+                .hasSize(open);
+        assertThat(table.stock().table.snapshots()).hasSize(3);
+        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
     }
 
     @Test
@@ -123,6 +166,11 @@ class OutdatedFilesTest {
         assertThat(upkeepIfNamed(table, "v-2-")).isEqualTo(Upkeep.RENEWAL);
     }
 
+    /** The widening has every file written again, and the added column then shows which have been. */
+    private static void addAndWiden(TestTable table, Schema added) {
+        table.alter(added.widen("id", Type.LONG));
+    }
+
     /** Runs rounds for as long as the current version would hold readers back. */
     private static void renew(TestTable table) {
         while (table.lake.upkeepOf(table.definition, table.base) == Upkeep.RENEWAL) {
@@ -131,12 +179,12 @@ class OutdatedFilesTest {
     }
 
     @Test
-    void settledAndShelvedFilesRestUntilTheyGainItToo() {
-        var table = new TestTable("name string not null", "name");
+    void settledAndShelvedFilesRestUntilAColumnIsWidened() {
+        var table = new TestTable("name string not null, id int", "name");
         int rowsOfALargeFile = 2_000_000;
-        table.append(Rows.of(table.schema(), rowsOfALargeFile, _ -> List.of("")));
+        table.append(Rows.of(table.schema(), rowsOfALargeFile, _ -> List.of("", 0)));
         for (int commit = 0; commit < 32; commit++) {
-            table.append(Rows.of(table.schema(), 20, _ -> List.of("x".repeat(10_000) + nextId++)));
+            table.append(Rows.of(table.schema(), 20, _ -> List.of("x".repeat(10_000) + nextId++, 0)));
             table.maintain();
         }
         table.store.forgetReads();
@@ -146,20 +194,20 @@ class OutdatedFilesTest {
             assertThat(table.store.reads).noneMatch(key -> key.endsWith(kind));
         }
 
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
         table.maintain();
 
-        assertThat(highestIds(table)).hasSize(nextId + 1).containsOnly(2);
+        assertThat(highestIds(table)).hasSize(nextId + 1).containsOnly(3);
         assertThat(table.rewrittenRows).isEqualTo(nextId + rowsOfALargeFile);
     }
 
     @Test
-    void aColumnThatIsAddedDuringARoundStartsAnother() {
-        var table = new TestTable("id long, part int");
+    void aColumnThatIsWidenedDuringARoundStartsAnother() {
+        var table = new TestTable("id int, part int");
         table.append(rows(table, 1));
-        table.alter(table.schema().addColumn("a", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("a", Type.STRING));
         Rewrite round = table.startRewrite();
-        table.alter(table.schema().addColumn("b", Type.STRING));
+        table.alter(table.schema().addColumn("b", Type.STRING).widen("part", Type.LONG));
 
         table.finish(round);
         table.maintain();
@@ -168,43 +216,47 @@ class OutdatedFilesTest {
     }
 
     @Test
-    void aMergeGivesAnOlderWritersRowsTheColumn() {
-        var table = new TestTable("id long, part int", "part");
+    void aMergeWidensAnOlderWritersRowsAndAddsNoColumn() {
+        var table = new TestTable("id int, part int", "part");
         List<Block> packed = table.packed(rows(table, 2));
         Block logged = table.logged(rows(table, 2));
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
 
         table.appendBlocks(packed);
         table.appendBlocks(List.of(logged));
 
-        assertThat(highestIds(table)).containsExactly(3, 3, 3, 3);
+        assertThat(highestIds(table)).containsExactly(2, 2, 2, 2);
         assertThat(table.base.wantsMaintenance()).isFalse();
         assertThat(table.rows()).hasSize(4);
     }
 
     @Test
     void oldRowsAreGivenNoNullList() {
-        var table = new TestTable("id long, part int");
+        var table = new TestTable("id int, part int");
         table.append(rows(table, 1));
         Block logged = table.logged(rows(table, 5));
-        table.alter(table.schema()
-                .addColumn("route", Type.parse("list<struct<x int>>"))
-                .addColumn("status", Type.STRING));
+        addAndWiden(
+                table,
+                table.schema()
+                        .addColumn("route", Type.parse("list<struct<x int>>"))
+                        .addColumn("status", Type.STRING));
 
         table.appendBlocks(List.of(logged));
         table.maintain();
 
-        assertThat(namesIn(table)).containsOnly(List.of("id", "part", "status"));
+        assertThat(namesIn(table))
+                .contains(List.of("id", "part", "status"))
+                .noneMatch(names -> names.contains("route"));
         assertThat(table.stock().rows()).hasSize(6).containsExactlyInAnyOrderElementsOf(table.rows());
     }
 
     @Test
     void anAddedStructIsStoredWithAllItsRequiredFields() {
-        var table = new TestTable("id long, part int");
+        var table = new TestTable("id int, part int");
         table.append(rows(table, 70_000)); // More than a page.
         var added = Type.parse("struct<n int, tags list<string> not null, more struct<ids list<int>> not null>");
 
-        table.alter(table.schema().addColumn("s", added));
+        addAndWiden(table, table.schema().addColumn("s", added));
         table.maintain();
 
         assertThat(namesIn(table))
@@ -214,11 +266,11 @@ class OutdatedFilesTest {
 
     @Test
     void aLostFileIsPassedOver() {
-        var table = new TestTable("id long, part int", "part");
+        var table = new TestTable("id int, part int", "part");
         table.append(rows(table, 3));
         table.store.objects.remove(keysOf(table).getFirst());
 
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
         assertThatThrownBy(table::maintain).hasMessageContaining("missing");
 
         assertThat(table.rewrittenRows).isEqualTo(2);
@@ -285,30 +337,32 @@ class OutdatedFilesTest {
 
     @Test
     void oldRowsGainThousandsOfColumnsAndAreJoinedWithoutEncodingThem() {
-        var table = new TestTable("id long, part int");
+        var table = new TestTable("id int, part int");
         Schema narrow = table.schema();
         table.append(rows(table, 100_000));
         List<Block> late = table.packed(rows(table, 100_000));
-        table.alter(narrow.addColumn("many", fields(3000)).addColumn("status", Type.STRING));
+        addAndWiden(table, narrow.addColumn("many", fields(3000)).addColumn("status", Type.STRING));
         table.maintain();
         table.appendBlocks(late);
+        table.alter(table.schema().widen("part", Type.LONG));
 
         table.maintain();
 
         assertThat(highestIds(table)).containsExactly(table.schema().highestId());
         assertThat(Long.parseLong(table.summary().get("total-files-size"))).isLessThan(2 << 20);
-        assertThat(Rows.asText(table.scan(narrow, "status is null"))).hasSize(200_000);
+        assertThat(Rows.asText(table.scan(narrow.widen("id", Type.LONG).widen("part", Type.LONG), "status is null")))
+                .hasSize(200_000);
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
     }
 
     @Test
     void aColumnThatOldRowsWereGivenKeepsTheValuesOfNewRowsThatJoinThem() {
-        var table = new TestTable("id long");
+        var table = new TestTable("id int");
         table.append(Rows.of(table.schema(), 1, _ -> List.of(0)));
-        table.alter(table.schema().addColumn("x", Type.DOUBLE));
+        addAndWiden(table, table.schema().addColumn("x", Type.FLOAT));
         table.maintain();
-        table.append(Rows.of(table.schema(), 1, _ -> List.of(1, 0.5)));
-        table.alter(table.schema().addColumn("y", Type.DOUBLE));
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(1, 0.5f)));
+        table.alter(table.schema().addColumn("y", Type.DOUBLE).widen("x", Type.DOUBLE));
         List<String> rows = table.rows();
 
         table.maintain();
@@ -320,15 +374,16 @@ class OutdatedFilesTest {
 
     @Test
     void aStructGainsThousandsOfFieldsAndKeepsItsNulls() {
-        var table = new TestTable("id long, s struct<t struct<a int>, b int>");
-        Schema narrow = table.schema();
+        var table = new TestTable("id int, s struct<t struct<a int>, b int>");
+        Schema narrow = table.schema().widen("id", Type.LONG).widen("s.b", Type.LONG);
         List<Object> structs = Arrays.asList(null, Arrays.asList(null, 1), List.of(List.of(2), 3));
-        table.append(Rows.of(narrow, 300_000, id -> Arrays.asList(id, structs.get(id < 1000 ? id % 3 : id / 100_000))));
+        table.append(Rows.of(
+                table.schema(), 300_000, id -> Arrays.asList(id, structs.get(id < 1000 ? id % 3 : id / 100_000))));
         List<String> rows = table.rows();
 
-        table.alter(narrow.addColumn("s.t.many", fields(3000)).addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("s.t.many", fields(3000)).addColumn("status", Type.STRING));
         table.maintain();
-        table.alter(table.schema().addColumn("s.last", Type.STRING));
+        table.alter(table.schema().addColumn("s.last", Type.STRING).widen("s.b", Type.LONG));
         table.maintain();
 
         assertThat(namesIn(table)).first(InstanceOfAssertFactories.LIST).contains("f2999", "status", "last");
@@ -340,11 +395,11 @@ class OutdatedFilesTest {
     /** A reader may take a struct's nulls from any one of its leaves. */
     @Test
     void anAddedFieldSaysWhichStructsAroundItAreNull() {
-        var table = new TestTable("id long, s struct<t struct<a int> not null, u struct<a int>>");
+        var table = new TestTable("id int, s struct<t struct<a int> not null, u struct<a int>>");
         var random = new Random(1);
         List<Object> structs = Arrays.asList(null, Arrays.asList(List.of(1), null), List.of(List.of(1), List.of(2)));
         table.append(Rows.of(table.schema(), 70_000, id -> Arrays.asList(id, structs.get(random.nextInt(3)))));
-        table.alter(table.schema().addColumn("s.t.b", Type.LONG).addColumn("s.u.c", fields(2)));
+        addAndWiden(table, table.schema().addColumn("s.t.b", Type.LONG).addColumn("s.u.c", fields(2)));
         List<String> rows = table.rows();
 
         table.maintain();
@@ -377,37 +432,12 @@ class OutdatedFilesTest {
     }
 
     @Test
-    void aFileThatReleaseTwoLeftWithoutAStructsManyFieldsIsWrittenAgainOnce() {
-        var table = new TestTable("s struct<a long>");
-        var narrow = table.encode(Rows.edges(table.schema(), 5, new Random(1))).getFirst();
-        table.alter(table.schema().addColumn("s.many", fields(300)));
-        String asIfWhole = narrow.key().replace("-s0-", "-s1-");
-        table.store.objects.put(asIfWhole, table.store.objects.remove(narrow.key()));
-        EarlierRelease.commit(
-                table,
-                new Merge(
-                        0,
-                        1,
-                        1,
-                        List.of(new io.tidewater.api.table.DataFile(
-                                asIfWhole, 5, narrow.sizeBytes(), narrow.details()))));
-        assertThat(upkeepIfNamed(table, "v-3-")).isEqualTo(Upkeep.RENEWAL);
-
-        table.finish(table.startRewrite());
-        table.commit(new Merge(0, 2, 2, table.encode(Rows.edges(table.schema(), 1, new Random(1)))));
-        table.finish(table.startRewrite());
-
-        assertThat(table.rewrittenRows).isEqualTo(5);
-        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
-    }
-
-    @Test
     void aMissingFileIsNamedHoldsUpNoOtherAndIsWrittenAgainOnceItIsBack() {
         var table = new TestTable("id int, part int", "part");
         table.append(Rows.of(table.schema(), 2, id -> List.of(id, id)));
         String key = keysOf(table).getFirst();
         byte[] bytes = table.store.objects.remove(key);
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
 
         assertThatThrownBy(table::maintain).hasMessageContaining(key);
         assertThat(table.rewrittenRows).isOne();
@@ -430,7 +460,7 @@ class OutdatedFilesTest {
         table.append(Rows.of(table.schema(), 2, id -> List.of(id, id)));
         table.delete("part = 0");
         table.store.objects.remove(keysOf(table).getFirst());
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
         assertThatThrownBy(table::maintain).hasMessageContaining("missing");
 
         table.nowMillis = table.base.purgeAtMillis();
@@ -442,13 +472,13 @@ class OutdatedFilesTest {
     @ParameterizedTest
     @CsvSource({"2", "3"})
     void norTheFilesThatItWasToBeJoinedWith(int commits) {
-        var table = new TestTable("id long, part int", "part");
+        var table = new TestTable("id int, part int", "part");
         for (int commit = 0; commit < commits; commit++) {
             table.append(rows(table, 2));
         }
         String key = keysOf(table).getFirst();
         byte[] bytes = table.store.objects.remove(key);
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
 
         assertThatThrownBy(table::maintain).hasMessageContaining(key);
         assertThat(keysOf(table)).filteredOn(name -> name.contains("-s0-")).containsExactly(key);
@@ -461,35 +491,19 @@ class OutdatedFilesTest {
         assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
     }
 
-    @Test
-    void aSmallMergeOfAMuchNarrowerWriterLeavesTheTableReadable() {
-        var table = afterAMergeOfNarrowRows(1000, 150);
+    @ParameterizedTest
+    @CsvSource({"1000, 150", "100000, 40", "1, 1000"})
+    void aMergeOfAMuchNarrowerWriterLeavesTheTableReadable(int rows, int addedFields) {
+        var table = afterAMergeOfNarrowRows(rows, addedFields);
 
         assertThat(table.lake.mayBeMisread(table.definition, table.base)).isFalse();
-        assertThat(highestIds(table)).containsOnly(table.schema().highestId());
-        assertThat(table.stock().rows()).hasSize(1000).containsExactlyInAnyOrderElementsOf(table.rows());
-    }
-
-    @Test
-    void soDoesALargeOne() {
-        var table = afterAMergeOfNarrowRows(100_000, 40);
-
-        assertThat(table.lake.mayBeMisread(table.definition, table.base)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "No merge pads hundreds of columns", withExceptions = MultipleFailuresError.class)
-    void andOneThatLacksHundredsOfColumns() {
-        var table = afterAMergeOfNarrowRows(1, 1000);
-
-        assertSoftly(fault -> fault.assertThat(table.lake.mayBeMisread(table.definition, table.base))
-                .isFalse());
+        assertThat(table.stock().rows()).hasSize(rows).containsExactlyInAnyOrderElementsOf(table.rows());
     }
 
     private static TestTable afterAMergeOfNarrowRows(int rows, int addedFields) {
-        var table = new TestTable("id long, part int", "part");
+        var table = new TestTable("id int, part int", "part");
         List<Block> late = table.packed(Rows.of(table.schema(), rows, id -> List.of(id, id % 10)));
-        table.alter(table.schema().addColumn("many", fields(addedFields)));
+        addAndWiden(table, table.schema().addColumn("many", fields(addedFields)));
         table.maintain();
         table.appendBlocks(late);
         return table;
@@ -518,13 +532,13 @@ class OutdatedFilesTest {
 
     /** One of two lost files, which differ in their partitioning. */
     private long rowsRewrittenAfterPuttingBack(int which) {
-        var table = new TestTable("id long, part int", "part");
+        var table = new TestTable("id int, part int", "part");
         table.append(rows(table, 1));
-        table.change(new DefinitionChange.PartitionBy(List.of("id")));
+        table.change(new DefinitionChange.PartitionBy(List.of("bucket(4, part)")));
         table.append(rows(table, 1));
         List<String> keys = keysOf(table);
         List<byte[]> lost = keys.stream().map(table.store.objects::remove).toList();
-        table.alter(table.schema().addColumn("status", Type.STRING));
+        addAndWiden(table, table.schema().addColumn("status", Type.STRING));
         assertThatThrownBy(table::maintain).hasMessageContaining("missing");
 
         table.store.objects.put(keys.get(which), lost.get(which));

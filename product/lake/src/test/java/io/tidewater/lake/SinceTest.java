@@ -52,7 +52,10 @@ class SinceTest {
                 table.alter(table.schema().widen("amount", Type.LONG));
             }
             switch (random.nextInt(20)) {
-                case 0 -> table.alter(table.schema().addColumn("added" + step, Type.STRING));
+                case 0 -> {
+                    table.alter(table.schema().addColumn("added" + step, Type.INT));
+                    table.alter(table.schema().widen("added" + step, Type.LONG));
+                }
                 case 1 -> table.changeOwner();
                 case 2, 3 -> table.commit(table.merge(1, 2, rows(random.nextInt(40))), table.merge(3, 1, rows(3)));
                 case 4, 5, 6, 7 -> {

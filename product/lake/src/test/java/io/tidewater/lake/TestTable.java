@@ -13,6 +13,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Effort;
@@ -22,6 +23,7 @@ import io.tidewater.core.port.Lake.Version;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.history.History;
+import io.tidewater.lake.history.ReaderLibrary;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
@@ -83,6 +85,7 @@ final class TestTable {
     void changeOwner() {
         lake = new IcebergLake(
                 store, Runnable::run, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES, history);
+        lake.followLevel(() -> Levels.NEWEST);
     }
 
     void keepHistoryFor(Duration time) {
@@ -298,7 +301,8 @@ final class TestTable {
     /** The current version as the catalog gives it. */
     byte[] served() {
         var json = new ByteArrayOutputStream();
-        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), false, false, lost))
+        Futures.await(lake.withHistory(
+                        base.metadataKey(), store.objects.get(base.metadataKey()), false, ReaderLibrary.OTHER, lost))
                 .forEach(json::writeBytes);
         return json.toByteArray();
     }

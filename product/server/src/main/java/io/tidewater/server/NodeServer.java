@@ -216,6 +216,7 @@ public final class NodeServer implements AutoCloseable {
                         cache,
                         RowFormats::decode)
                 .with(writtenPositions);
+        lake.followLevel(env.level()::current);
         node = new Node(address, protocol, memory, env);
         node.start().join();
 

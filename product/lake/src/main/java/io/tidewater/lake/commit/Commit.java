@@ -9,6 +9,7 @@ import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.history.Purges;
+import io.tidewater.lake.history.TimeTravelGuard;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Metadata;
@@ -26,12 +27,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
     private final LakeStore store;
     private final VersionCache cache;
+    private final int level;
     private final TableDefinition table;
     private final Metadata parent;
     private final String keyPrefix;
@@ -45,15 +48,15 @@ public final class Commit {
     private long removedRows;
 
     private Commit(
-            LakeStore store,
-            VersionCache cache,
+            Factory factory,
             TableDefinition table,
             Metadata parent,
             List<Manifest> manifests,
             String keyPrefix,
             long nowMillis) {
-        this.store = store;
-        this.cache = cache;
+        this.store = factory.store;
+        this.cache = factory.cache;
+        this.level = factory.level.getAsInt();
         this.table = table;
         this.parent = parent;
         this.manifests = manifests;
@@ -64,10 +67,11 @@ public final class Commit {
         this.snapshots = new ArrayList<>(parent.snapshots());
     }
 
-    /** Begins commits. */
-    public record Factory(LakeStore store, VersionCache cache, PartitionSpecs specs, Executor executor) {
+    /** Begins commits. {@code level} gives the cluster's, which limits what a version may hold. */
+    public record Factory(
+            LakeStore store, VersionCache cache, PartitionSpecs specs, Executor executor, IntSupplier level) {
         public Commit first(TableDefinition table, Metadata blank, String keyPrefix, long nowMillis) {
-            return new Commit(store, cache, table, blank, List.of(), keyPrefix, nowMillis);
+            return new Commit(this, table, blank, List.of(), keyPrefix, nowMillis);
         }
 
         /** Has {@code build} finish a commit on the executor, once the parent has been read if need be. */
@@ -81,8 +85,7 @@ public final class Commit {
                     .thenApplyAsync(
                             contents -> {
                                 var commit = new Commit(
-                                        store,
-                                        cache,
+                                        this,
                                         table,
                                         contents.map(Contents::parseMetadata)
                                                 .map(metadata -> VersionNames.isBare(parent)
@@ -220,15 +223,17 @@ public final class Commit {
         boolean wantsMaintenance = untidy || outdated || History.isBulky(snapshots);
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
+        Metadata next = parent.next(table, snapshots, manifests, timestampMillis)
+                .with(location, properties)
+                .at(timeline.position(table));
+        if (level >= TimeTravelGuard.STORED_FROM_LEVEL) {
+            next = next.withSnapshots(TimeTravelGuard.storedSnapshotsOf(next));
+        }
         Upload metadata = CheckedKeys.name(
                 RawBytes.prefixed(legible ? VersionNames.legible(keyPrefix) : keyPrefix, swellingBytes())
                         + VersionNames.stemOf(outdated),
                 ".metadata.json",
-                CommitChecks.readableJson(
-                        table.name(),
-                        parent.next(table, snapshots, manifests, timestampMillis)
-                                .with(location, properties)
-                                .at(timeline.position(table))));
+                CommitChecks.readableJson(table.name(), next));
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
         BaseTable base = snapshots.isEmpty()

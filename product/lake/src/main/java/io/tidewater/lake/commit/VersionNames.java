@@ -3,7 +3,6 @@ package io.tidewater.lake.commit;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Upkeep;
-import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.object.RawBytes;
 
@@ -46,9 +45,6 @@ public final class VersionNames {
     public static Upkeep upkeepOf(TableDefinition table, BaseTable base) {
         Upkeep ifTidy = RawBytes.in(base.metadataKey()) > 0 ? Upkeep.SHRINKING : Upkeep.NONE;
         Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
-        if (base.manifestListKey() != null && FileSchemas.mayHideNarrowFiles(table, base.metadataKey())) {
-            return Upkeep.RENEWAL;
-        }
         if (base.manifestListKey() == null || has(base, SOUND)) {
             return otherwise;
         }

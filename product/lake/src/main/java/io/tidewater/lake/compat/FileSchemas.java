@@ -12,14 +12,15 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Which schemas a table's data files should have. Iceberg allows any, but PyIceberg and Polars misread a file that lacks
- * a column, or has one narrower. A file's name says which it has, so that nobody need open it to know. Pure.
+ * Decides which data files must be written again after a change of columns. Iceberg lets a file keep the schema that it was
+ * written in, and an added column needs no more than that. But PyIceberg and Polars misread a column that a file has in a
+ * narrower type, and a dropped column's values must leave the store. A file's name holds the id of its schema, so nobody
+ * need open it to know. It has none of the columns that were added after that schema. Pure.
  */
 public final class FileSchemas {
     /** The schema id of a file from a release that did not name it. */
@@ -27,15 +28,6 @@ public final class FileSchemas {
 
     /** What a column takes in a footer for each row group, apart from its path. */
     private static final int CHUNK_BYTES = 64;
-
-    /** Some 200 columns. A merge that is left narrow spoils its own receipt, but each column lengthens every file's footer. */
-    private static final int MERGE_PADDING = 16 << 10;
-
-    /** Some 200 fields. Release 0.2 left out what structs had gained if it was more, and named the file as if it had not. */
-    private static final int STRUCT_PADDING_OF_RELEASE_2 = 16 << 10;
-
-    /** In a table that may have such files, it marks the names which can be trusted. */
-    private static final String WHOLE = "whole-";
 
     private static final Pattern IN_NAME = Pattern.compile("-s(\\d{1,9})-\\p{XDigit}{8}\\.[a-z.]+$");
 
@@ -90,46 +82,6 @@ public final class FileSchemas {
         return locations.mapToInt(FileSchemas::idIn).min();
     }
 
-    /** Of files or manifests that any release may have named. */
-    public static OptionalInt oldestOf(TableDefinition table, Stream<String> locations) {
-        return locations.mapToInt(trustedIdsIn(table)).min();
-    }
-
-    /** Gives the schema that the files behind a name are sure to have. */
-    public static ToIntFunction<String> trustedIdsIn(TableDefinition table) {
-        boolean wary = mayLackFields(table);
-        return location -> wary && !isMarked(location) ? Math.min(0, idIn(location)) : idIn(location);
-    }
-
-    /** The prefix for the table's new objects. */
-    public static String marked(TableDefinition table, String keyPrefix) {
-        return mayLackFields(table) ? keyPrefix + WHOLE : keyPrefix;
-    }
-
-    /** Whether a release that did not know of such files may have judged this version. */
-    public static boolean mayHideNarrowFiles(TableDefinition table, String metadataKey) {
-        return !isMarked(metadataKey) && mayLackFields(table);
-    }
-
-    private static boolean isMarked(String location) {
-        return location.indexOf(WHOLE, location.lastIndexOf('/')) >= 0;
-    }
-
-    private static boolean mayLackFields(TableDefinition table) {
-        return table.schemaId() > 0
-                && widthOfStructs(table.schema())
-                                - widthOfStructs(table.schemas().getFirst())
-                        > STRUCT_PADDING_OF_RELEASE_2;
-    }
-
-    private static long widthOfStructs(Schema schema) {
-        return widthOf(
-                schema.fields().stream()
-                        .filter(field -> field.type() instanceof Type.Struct)
-                        .toList(),
-                0);
-    }
-
     /** Maintenance writes again each file whose schema id is below this: it is misread, or holds dropped values. */
     public static int oldestThatServes(TableDefinition table) {
         return oldestAfter(
@@ -151,15 +103,14 @@ public final class FileSchemas {
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }
 
-    /** The id of the schema that a merge pads rows to if they were appended in {@code schemaId}. */
+    /** The id of the schema that a merge stores rows in if they were appended in {@code schemaId}, so that its files need no rewrite. */
     public static int ofMerged(TableDefinition table, int schemaId) {
-        int needed = schemaId == table.schemaId() ? schemaId : oldestThatServes(table);
-        if (needed <= schemaId) {
-            return schemaId;
-        }
-        long padding = widthOf(table.schemas().get(needed))
-                - 2 * widthOf(table.schemas().get(schemaId));
-        return padding <= MERGE_PADDING ? needed : schemaId;
+        return schemaId == table.schemaId() ? schemaId : Math.max(schemaId, oldestThatServes(table));
+    }
+
+    /** The fields of {@code later} that rows of {@code own} have values for, with their later names and types. */
+    public static Schema converted(Schema own, Schema later) {
+        return new Schema(padded(later.fields(), idsFilled(List.of(own), later), true));
     }
 
     /**
@@ -167,7 +118,7 @@ public final class FileSchemas {
      * PyIceberg reads a list of structs that a file lacks as null, and one that is stored as null as empty. A required field
      * stays whole, since readers refuse a struct without it if release 0.1 listed the schema.
      */
-    public static Schema padded(List<Schema> held, Schema later) {
+    private static Schema padded(List<Schema> held, Schema later) {
         return new Schema(padded(later.fields(), idsFilled(held, later), false));
     }
 
@@ -198,15 +149,15 @@ public final class FileSchemas {
         held.stream().map(Field::type).filter(Type::isNested).forEach(type -> addStandIns(type.children(), ids));
     }
 
-    private static List<Field> padded(List<Field> fields, Set<Integer> held, boolean repeated) {
+    private static List<Field> padded(List<Field> fields, Set<Integer> held, boolean onlyHeld) {
         var kept = new ArrayList<Field>();
         for (Field field : fields) {
             Type type = field.type();
-            boolean repeats = repeated || isRepeated(type);
+            boolean gainsNothing = onlyHeld || isRepeated(type);
             if (field.required() && !held.contains(field.id())) {
                 kept.add(field);
-            } else if (held.contains(field.id()) || !repeats) {
-                List<Field> children = padded(type.children(), held, repeats);
+            } else if (held.contains(field.id()) || !gainsNothing) {
+                List<Field> children = padded(type.children(), held, gainsNothing);
                 if (!type.isNested() || !children.isEmpty()) {
                     kept.add(type.isNested() ? field.withType(type.withChildren(children)) : field);
                 }
@@ -241,15 +192,15 @@ public final class FileSchemas {
     }
 
     /**
-     * PyIceberg tests each file in that file's own schema: it rounds a filter's values to a narrower type, and takes a
-     * missing field for unequal to everything. No filter reaches into a list or map, but Polars widens no decimal anywhere.
-     * In a list of lists, PyIceberg goes by a field's name.
+     * PyIceberg tests each file in that file's own schema, so it rounds a filter's values to a narrower type. No filter reaches
+     * into a list or map, but Polars widens no decimal anywhere. In a list of lists, PyIceberg finds a renamed field by its name.
      */
     private static boolean isMisread(FieldChange change, Type to) {
-        if (change.from() != null && !change.isWidening()) {
-            return change.repeated();
+        if (change.isWidening()) {
+            return to instanceof Type.Decimal || !change.repeated();
         }
-        return (change.isWidening() && to instanceof Type.Decimal) || (!change.repeated() && !isRepeated(to));
+        boolean renamed = change.from() != null;
+        return renamed && change.repeated();
     }
 
     /**

@@ -22,7 +22,7 @@ public final class StaleManifests {
         int neededOnJava = FileSchemas.wereMiswritten(table.schema().fields()) ? 0 : FileSchemas.UNNAMED;
         int needed = onJava ? neededOnJava : FileSchemas.oldestThatIsReadRightly(table);
         return !among(manifests, table).isEmpty()
-                || !withFilesBefore(needed, manifests, table).isEmpty();
+                || !withFilesBefore(needed, manifests).isEmpty();
     }
 
     /** Whether any of these manifests, or of their files, must be written again. */
@@ -49,14 +49,12 @@ public final class StaleManifests {
     }
 
     public static <M extends ManifestFile> List<M> withOutdatedFiles(List<M> manifests, TableDefinition table) {
-        return withFilesBefore(FileSchemas.oldestThatServes(table), manifests, table);
+        return withFilesBefore(FileSchemas.oldestThatServes(table), manifests);
     }
 
-    private static <M extends ManifestFile> List<M> withFilesBefore(
-            int schemaId, List<M> manifests, TableDefinition table) {
-        var ids = FileSchemas.trustedIdsIn(table);
+    private static <M extends ManifestFile> List<M> withFilesBefore(int schemaId, List<M> manifests) {
         return manifests.stream()
-                .filter(manifest -> ids.applyAsInt(manifest.path()) < schemaId)
+                .filter(manifest -> FileSchemas.idIn(manifest.path()) < schemaId)
                 .toList();
     }
 

@@ -7,17 +7,25 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Makes PyIceberg's time travel fail in the snapshots where its filters would give wrong rows. Only time travel uses a
- * snapshot's own schema, so those are served with one that no file fits. Followers, which open their files, still can.
+ * Makes PyIceberg's time travel fail in the snapshots where its filters would give wrong rows. There are two kinds.
  *
- * @param ambiguousSchemas those that have a name which has since passed to another column
+ * <p>An <em>outdated</em> snapshot has files that were waiting for their rewrite. Only time travel uses a snapshot's own
+ * schema, so the catalog serves it with a schema that no file fits. Followers, which open its files themselves, still can.
+ *
+ * <p>An <em>ambiguous</em> snapshot has a column whose name has since passed to another. PyIceberg looks a filter's names up
+ * in the table's present schema, and may skip every file, so that no schema is ever tried. Such a snapshot is
+ * {@link Snapshot#withheld withheld}. Leaving it out would not do: PyIceberg counts no rows in a snapshot that it cannot find.
  */
-record TimeTravelGuard(boolean active, Set<Integer> ambiguousSchemas) {
+public record TimeTravelGuard(boolean active, Set<Integer> ambiguousSchemas) {
+    /** Below this level, a node of an earlier release might take a stored snapshot's withheld location for its real one. */
+    public static final int STORED_FROM_LEVEL = 5;
+
     static final TimeTravelGuard NONE = new TimeTravelGuard(false, Set.of());
 
     private static final int REFUSAL_ID = Integer.MAX_VALUE;
@@ -30,10 +38,28 @@ record TimeTravelGuard(boolean active, Set<Integer> ambiguousSchemas) {
             """.formatted(REFUSAL_ID));
 
     static TimeTravelGuard of(Metadata table) {
+        return fromSchema(0, table);
+    }
+
+    /** The snapshots as a metadata file lists them. Any reader may open that file, so older ones of both kinds are withheld. */
+    public static List<Snapshot> storedSnapshotsOf(Metadata table) {
+        int oldest =
+                table.snapshots().stream().mapToInt(Snapshot::schemaId).min().orElse(table.currentSchemaId());
+        TimeTravelGuard guard =
+                oldest == table.currentSchemaId() ? new TimeTravelGuard(true, Set.of()) : fromSchema(oldest, table);
+        return table.snapshots().stream()
+                .map(snapshot -> snapshot.snapshotId() != table.currentSnapshotId() && guard.refuses(snapshot)
+                        ? snapshot.withheld()
+                        : snapshot)
+                .toList();
+    }
+
+    private static TimeTravelGuard fromSchema(int oldest, Metadata table) {
         Map<String, Integer> current = idsByName(table.schemas().getLast());
         return new TimeTravelGuard(
                 true,
                 table.schemas().stream()
+                        .skip(oldest)
                         .filter(schema -> idsByName(schema).entrySet().stream()
                                 .anyMatch(column -> !current.getOrDefault(column.getKey(), column.getValue())
                                         .equals(column.getValue())))
@@ -58,7 +84,12 @@ record TimeTravelGuard(boolean active, Set<Integer> ambiguousSchemas) {
         return active && (Summary.of(snapshot).isOutdated() || ambiguousSchemas.contains(snapshot.schemaId()));
     }
 
-    Snapshot served(Snapshot snapshot) {
-        return refuses(snapshot) ? snapshot.inSchema(REFUSAL_ID) : snapshot;
+    /** The current snapshot is never withheld, since it is also read without time travel. */
+    Snapshot served(Snapshot snapshot, boolean isCurrent) {
+        if (!refuses(snapshot)) {
+            return snapshot;
+        }
+        Snapshot unfit = snapshot.inSchema(REFUSAL_ID);
+        return !isCurrent && ambiguousSchemas.contains(snapshot.schemaId()) ? unfit.withheld() : unfit;
     }
 }

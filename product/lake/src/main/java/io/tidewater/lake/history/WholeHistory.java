@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version of a table with every snapshot that is kept, as the catalog serves it. That can be over 10 MB of JSON, so it
@@ -30,10 +31,20 @@ public final class WholeHistory {
     /** Spark's SQL shows a table's properties but not its UUID, by which a follower knows a table that was made again. */
     private static final String TABLE_ID = "tidewater.table-id";
 
+    /**
+     * Trino's {@code remove_orphan_files} needs no commit, and deletes whatever it cannot reach under a table's location:
+     * history, receipts and staged parts. So engines are given this subfolder as the location. Nothing of ours lies there, and
+     * they find files by their full paths. ClickHouse does not, so it is given the real one.
+     */
+    private static final String ENGINES = "/engines";
+
     /** Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item. */
     private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog, boolean hasRefusals) {
-        static Run of(List<Snapshot> stored, TimeTravelGuard guard) {
-            List<Snapshot> snapshots = stored.stream().map(guard::served).toList();
+        /** @param current the table's current snapshot, if that is among them */
+        static Run of(List<Snapshot> stored, TimeTravelGuard guard, @Nullable Snapshot current) {
+            List<Snapshot> snapshots = stored.stream()
+                    .map(each -> guard.served(each, current != null && each.snapshotId() == current.snapshotId()))
+                    .toList();
             var later = new ByteArrayOutputStream();
             var log = new ByteArrayOutputStream();
             int apart = Math.min(2, snapshots.size());
@@ -76,7 +87,8 @@ public final class WholeHistory {
                 .expireAfterAccess(Duration.ofMinutes(15))
                 .buildAsync((segment, _) -> store.fetch(segment.key)
                         .thenApplyAsync(
-                                json -> Run.of(Segment.parse(segment.key, json).snapshots(), segment.guard), executor));
+                                json -> Run.of(Segment.parse(segment.key, json).snapshots(), segment.guard, null),
+                                executor));
     }
 
     /**
@@ -86,13 +98,15 @@ public final class WholeHistory {
      * @param lost segments that are known to be. Any other that is missing fails this, since the version may only have expired
      */
     public CompletableFuture<List<byte[]>> of(
-            Metadata table, boolean onlyCurrent, boolean forPyIceberg, Set<String> lost) {
+            Metadata stored, boolean onlyCurrent, ReaderLibrary reader, Set<String> lost) {
+        Metadata table =
+                reader == ReaderLibrary.JAVA ? stored.with(stored.location() + ENGINES, stored.properties()) : stored;
         if (table.snapshots().isEmpty()) {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
-        TimeTravelGuard guard = forPyIceberg ? TimeTravelGuard.of(table) : TimeTravelGuard.NONE;
-        Run newest =
-                Run.of(table.snapshots().stream().map(WholeHistory::parseable).toList(), guard);
+        TimeTravelGuard guard = reader == ReaderLibrary.PYICEBERG ? TimeTravelGuard.of(table) : TimeTravelGuard.NONE;
+        Run newest = Run.of(
+                table.snapshots().stream().map(WholeHistory::parseable).toList(), guard, table.currentSnapshot());
         return Futures.all(SegmentRef.allIn(table).stream()
                         .map(segment -> fetch(new Served(segment.key(), guard), lost))
                         .toList())
@@ -105,7 +119,8 @@ public final class WholeHistory {
                             table,
                             runs,
                             onlyCurrent
-                                    ? List.of(Run.of(List.of(table.snapshots().getLast()), guard))
+                                    ? List.of(Run.of(
+                                            List.of(table.snapshots().getLast()), guard, table.currentSnapshot()))
                                     : runs);
                 });
     }

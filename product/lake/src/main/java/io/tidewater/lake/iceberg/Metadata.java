@@ -233,6 +233,13 @@ public record Metadata(
         return with(listed, partitionSpecs, sortOrders, lastColumnId, snapshots, snapshotLog, lastUpdatedMs);
     }
 
+    /** With other spellings of the same snapshots. */
+    public Metadata withSnapshots(List<Snapshot> listed) {
+        return listed.equals(snapshots)
+                ? this
+                : with(schemas, partitionSpecs, sortOrders, lastColumnId, listed, snapshotLog, lastUpdatedMs);
+    }
+
     public Metadata at(Position position) {
         var all = new TreeMap<>(properties);
         all.put(POSITION, position.toString());

@@ -70,13 +70,15 @@ public final class PartitionSpecs {
         var schema = IcebergSchemas.convert(table.schemaId(), table.schema());
         Map<PartitionTerm, String> names = table.partitionFields();
         List<PartitionTerm> terms = List.copyOf(names.keySet());
-        return new TableSpecs(table.partitionings().stream()
-                .map(each -> bound(checked(table, each, names), schema, (field, at) -> {
-                    PartitionTerm term = each.terms().get(at);
-                    requireFreeName(schema, field.get("name").asText(), term);
-                    field.put("field-id", Metadata.FIRST_PARTITION_FIELD_ID + terms.indexOf(term));
-                }))
-                .toList());
+        return new TableSpecs(
+                table.partitionings().stream()
+                        .map(each -> bound(checked(table, each, names), schema, (field, at) -> {
+                            PartitionTerm term = each.terms().get(at);
+                            requireFreeName(schema, field.get("name").asText(), term);
+                            field.put("field-id", Metadata.FIRST_PARTITION_FIELD_ID + terms.indexOf(term));
+                        }))
+                        .toList(),
+                table.schemas());
     }
 
     private static PartitionSpec checked(

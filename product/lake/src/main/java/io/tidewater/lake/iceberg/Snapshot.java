@@ -1,5 +1,7 @@
 package io.tidewater.lake.iceberg;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,29 @@ public record Snapshot(
         Map<String, String> summary,
         String manifestList,
         int schemaId) {
+    /** No reader knows this scheme, and each names it in its error. */
+    private static final String WITHHELD = "read-this-snapshot-with-spark-or-a-receipt://";
+
+    /** Tidewater itself reads a snapshot that is stored {@link #withheld} like any other. */
+    @JsonCreator
+    static Snapshot parsed(
+            @JsonProperty("sequence-number") long sequenceNumber,
+            @JsonProperty("snapshot-id") long snapshotId,
+            @JsonProperty("parent-snapshot-id") @Nullable Long parentSnapshotId,
+            @JsonProperty("timestamp-ms") long timestampMs,
+            @JsonProperty("summary") Map<String, String> summary,
+            @JsonProperty("manifest-list") String manifestList,
+            @JsonProperty("schema-id") int schemaId) {
+        String list = manifestList.startsWith(WITHHELD) ? manifestList.substring(WITHHELD.length()) : manifestList;
+        return new Snapshot(sequenceNumber, snapshotId, parentSnapshotId, timestampMs, summary, list, schemaId);
+    }
+
+    /** The same snapshot, with a manifest list that no stock reader can open. */
+    public Snapshot withheld() {
+        return new Snapshot(
+                sequenceNumber, snapshotId, parentSnapshotId, timestampMs, summary, WITHHELD + manifestList, schemaId);
+    }
+
     public Snapshot with(Summary other) {
         return new Snapshot(
                 sequenceNumber, snapshotId, parentSnapshotId, timestampMs, other.entries(), manifestList, schemaId);

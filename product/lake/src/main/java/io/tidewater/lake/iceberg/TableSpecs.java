@@ -2,6 +2,7 @@ package io.tidewater.lake.iceberg;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Field;
 import io.tidewater.lake.compat.DisputedPartitions;
 import java.util.HashMap;
 import java.util.List;
@@ -13,9 +14,16 @@ import org.apache.iceberg.Schema;
 public final class TableSpecs {
     private final Map<Integer, PartitionSpec> byId = new HashMap<>();
     private final List<PartitionSpec> chosen;
+    private final List<io.tidewater.api.schema.Schema> schemas;
 
     /** The last is current. That of {@link DisputedPartitions} is added here. */
     TableSpecs(List<PartitionSpec> chosen) {
+        this(chosen, List.of());
+    }
+
+    /** The same, with all the schemas that the table has had. */
+    TableSpecs(List<PartitionSpec> chosen, List<io.tidewater.api.schema.Schema> schemas) {
+        this.schemas = schemas;
         this.chosen = List.copyOf(chosen);
         byId.put(DisputedPartitions.SPEC_ID, DisputedPartitions.specIn(schema()));
         chosen.forEach(spec -> byId.put(spec.specId(), spec));
@@ -38,6 +46,18 @@ public final class TableSpecs {
     /** Those that the table was partitioned by, oldest first. */
     public List<PartitionSpec> chosen() {
         return chosen;
+    }
+
+    /** Whether the schema with this id is known to be from before a field of the current one was added. */
+    public boolean precedes(int schemaId, int fieldId) {
+        return schemaId >= 0
+                && schemaId < schemas.size()
+                && !has(schemas.get(schemaId).fields(), fieldId);
+    }
+
+    private static boolean has(List<Field> fields, int id) {
+        return fields.stream()
+                .anyMatch(field -> field.id() == id || has(field.type().children(), id));
     }
 
     public PartitionSpec current() {

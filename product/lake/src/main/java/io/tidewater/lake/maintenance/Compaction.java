@@ -58,9 +58,8 @@ final class Compaction {
         this.plan = Policy.plan(
                 files.stream().filter(file -> !aside.contains(file.location())).toList());
         int needed = FileSchemas.oldestThatServes(table);
-        var ids = FileSchemas.trustedIdsIn(table);
         this.outdated = files.stream()
-                .filter(file -> ids.applyAsInt(file.location()) < needed
+                .filter(file -> FileSchemas.idIn(file.location()) < needed
                         || Policy.isSwollen(file)
                         || SortMarks.lacksOrderOf(table, file.location()))
                 .toList();

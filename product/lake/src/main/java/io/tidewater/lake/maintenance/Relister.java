@@ -109,8 +109,7 @@ final class Relister {
                 specs.byId(specId),
                 Iterators.limit(entries, Policy.filesPerManifest(table, sources)),
                 sortOf(sources.getFirst()).kind,
-                FileSchemas.oldestOf(table, sources.stream().map(Manifest::path))
-                        .orElseThrow(),
+                FileSchemas.oldestOf(sources.stream().map(Manifest::path)).orElseThrow(),
                 keyPrefix + stored.size());
         stored.add(part.manifest());
         return sink.store(List.of(part.upload())).thenComposeAsync(_ -> store(entries, specId, sources), executor);

@@ -232,8 +232,7 @@ public final class Rewriter {
         }
 
         private int oldestSchemaOf(List<DataFile> files) {
-            return FileSchemas.oldestOf(table, files.stream().map(DataFile::location))
-                    .orElse(table.schemaId());
+            return FileSchemas.oldestOf(files.stream().map(DataFile::location)).orElse(table.schemaId());
         }
 
         private void write(Entries all, List<DataFile> live, List<DataFile> removed, Kind kind, int fileSchemaId) {

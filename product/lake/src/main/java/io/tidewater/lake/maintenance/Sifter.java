@@ -326,7 +326,7 @@ public final class Sifter {
                 Predicate<DataFile> leaves = file -> splitting.wasSplit(file) || going.contains(file.location());
                 var uploads = new ArrayList<Lake.Upload>();
                 int oldestSchema = FileSchemas.oldestOf(
-                                table, fetched.manifests().stream().map(Manifest::path))
+                                fetched.manifests().stream().map(Manifest::path))
                         .orElseThrow();
                 write(
                         Iterators.map(all.filter(leaves.negate()).iterator(), file -> entryOf(file, addedBy)),

@@ -155,7 +155,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
                     stored,
                     stored == schemaId
                             ? own
-                            : FileSchemas.padded(List.of(own), table.schemas().get(stored)));
+                            : FileSchemas.converted(own, table.schemas().get(stored)));
         });
     }
 

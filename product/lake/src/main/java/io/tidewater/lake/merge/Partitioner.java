@@ -27,7 +27,10 @@ final class Partitioner {
     /** In characters or bytes. The log and manifests repeat a file's partition, and are held in memory. */
     private static final int LONGEST_VALUE = 16 << 10;
 
-    /** @param byPeriod whether it gives a timestamp's hour, day, month or year */
+    /**
+     * @param column negative if the rows are from before that column was added
+     * @param byPeriod whether it gives a timestamp's hour, day, month or year
+     */
     private record Source(
             int column, Function<Object, Object> transform, BiPredicate<Object, Object> isDisputed, boolean byPeriod) {}
 
@@ -119,7 +122,10 @@ final class Partitioner {
 
     /** Nearly every batch of a table that is partitioned by time lies in one period, which its extremes show. */
     private static boolean isOnePeriod(Source source, RowBatch batch) {
-        if (!source.byPeriod || !(batch.column(source.column) instanceof Column.Longs times) || times.nulls() != null) {
+        if (!source.byPeriod
+                || source.column < 0
+                || !(batch.column(source.column) instanceof Column.Longs times)
+                || times.nulls() != null) {
             return false;
         }
         long least = Long.MAX_VALUE;
@@ -142,7 +148,9 @@ final class Partitioner {
         @Nullable Object[] values = new Object[sources.size()];
         for (int i = 0; i < values.length; i++) {
             int column = sources.get(i).column;
-            Object value = IcebergValues.get(batch.schema().field(column).type(), batch.column(column), row);
+            Object value = column < 0
+                    ? null
+                    : IcebergValues.get(batch.schema().field(column).type(), batch.column(column), row);
             if (value != null) {
                 Object transformed = sources.get(i).transform.apply(value);
                 if (isTooLong(transformed) || sources.get(i).isDisputed.test(value, transformed)) {

@@ -13,7 +13,9 @@ import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -31,6 +33,7 @@ public final class Pruner {
     private final Map<Integer, Tests> bySpec = new HashMap<>();
     private final InclusiveMetricsEvaluator statistics;
     private final InclusiveMetricsEvaluator failing;
+    private final LaterColumns laterColumns;
 
     private record Tests(ManifestEvaluator manifests, Evaluator partitions) {}
 
@@ -43,6 +46,8 @@ public final class Pruner {
         failing = new InclusiveMetricsEvaluator(
                 specs.schema(),
                 filter == null ? Expressions.alwaysFalse() : FilterExpressions.impliedBy(failing(filter)));
+        laterColumns =
+                new LaterColumns(specs, Binder.boundReferences(specs.schema().asStruct(), List.of(rows), true));
     }
 
     private Tests testsOf(int specId) {
@@ -75,7 +80,12 @@ public final class Pruner {
     public boolean mayMatch(DataFile file) {
         return (since == 0 || FileStamps.of(file).newest() > since)
                 && (!filtered || testsOf(file.specId()).partitions.eval(file.partition()))
-                && statistics.eval(file);
+                && statistics.eval(withLaterColumns(file));
+    }
+
+    private DataFile withLaterColumns(DataFile file) {
+        Metrics completed = laterColumns.statisticsOf(file);
+        return completed == null ? file : asFile(completed);
     }
 
     public boolean mayMatch(RowGroupReader group) {
@@ -92,11 +102,15 @@ public final class Pruner {
     }
 
     private static DataFile asFile(RowGroupReader group) {
+        return asFile(FileDetails.metrics(group.rowCount(), group.summaries()));
+    }
+
+    private static DataFile asFile(Metrics statistics) {
         return DataFiles.builder(PartitionSpec.unpartitioned())
-                .withPath("row group")
+                .withPath("statistics")
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(0)
-                .withMetrics(FileDetails.metrics(group.rowCount(), group.summaries()))
+                .withMetrics(statistics)
                 .build();
     }
 }

@@ -15,6 +15,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.lake.history.ReaderLibrary;
 import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
@@ -113,9 +114,16 @@ final class LookUps {
     }
 
     private boolean misleads(Exchange exchange, TableDefinition table, BaseTable base) {
-        boolean onJava = Objects.requireNonNullElse(exchange.header("x-client-version"), "")
-                .startsWith("Apache Iceberg ");
-        return exchange.await(lake.misleads(onJava, table, base));
+        return exchange.await(lake.misleads(libraryOf(exchange) == ReaderLibrary.JAVA, table, base));
+    }
+
+    private static ReaderLibrary libraryOf(Exchange exchange) {
+        if (Objects.requireNonNullElse(exchange.header("x-client-version"), "").startsWith("Apache Iceberg ")) {
+            return ReaderLibrary.JAVA;
+        }
+        return Objects.requireNonNullElse(exchange.header("user-agent"), "").startsWith("PyIceberg/")
+                ? ReaderLibrary.PYICEBERG
+                : ReaderLibrary.OTHER;
     }
 
     private static TidewaterException withheld(TableName table, String remedy) {
@@ -145,11 +153,9 @@ final class LookUps {
         ObjectNode config = JsonNodeFactory.instance.objectNode();
         configByBucket.apply(store.buckets().numberOf(key).orElseThrow()).forEach(config::put);
         new TreeMap<>(signing.configFor(exchange, nameIn(exchange.parameters()).table())).forEach(config::put);
-        boolean forPyIceberg =
-                Objects.requireNonNullElse(exchange.header("user-agent"), "").startsWith("PyIceberg/");
+        ReaderLibrary reader = libraryOf(exchange);
         // A version never changes, and nor does the history that it is served with.
-        String tag =
-                "\"" + UUID.nameUUIDFromBytes((location + onlyCurrent + forPyIceberg + config).getBytes(UTF_8)) + "\"";
+        String tag = "\"" + UUID.nameUUIDFromBytes((location + onlyCurrent + reader + config).getBytes(UTF_8)) + "\"";
         if (Objects.requireNonNullElse(exchange.header("if-none-match"), "").contains(tag)) {
             exchange.addHeader("ETag", tag);
             return new Answer(304, Answer.JSON, new byte[0]);
@@ -165,7 +171,7 @@ final class LookUps {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
                     key,
                     small ? 0 : (long) PARSED_GROWTH * stored.length,
-                    () -> lake.withHistory(key, stored, onlyCurrent, forPyIceberg, lost))));
+                    () -> lake.withHistory(key, stored, onlyCurrent, reader, lost))));
             parts.add(new byte[] {'}'});
             exchange.addHeader("ETag", tag);
             return answerOf(exchange, parts);
