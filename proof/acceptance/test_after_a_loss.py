@@ -172,7 +172,7 @@ def test_a_run_that_is_killed_leaves_its_report_to_the_next(frail: FrailCluster)
     assert frail.json("accept-loss", "--dry-run") == {"accepted": []}
 
 
-def stage_across_the_loss_of_a_column(frail: FrailCluster, launcher: str) -> tuple[bytes, str, str]:
+def stage_across_the_loss_of_a_column(frail: FrailCluster) -> tuple[bytes, str, str]:
     """Gives the task's errors, and the pinned names of a version that is kept and of one that is lost."""
     frail.start_nodes(*NO_PACKS)
     create(frail)
@@ -185,7 +185,7 @@ def stage_across_the_loss_of_a_column(frail: FrailCluster, launcher: str) -> tup
             undone = client.checkpoint(TABLE).pinned_name
             stage = ("transaction", "stage", TABLE, "-", "--format", "jsonl")
             task = subprocess.Popen(
-                [launcher, *stage], env={**CLEAN_ENV, **frail.env}, stdin=subprocess.PIPE, stderr=subprocess.PIPE
+                [LAUNCHER, *stage], env={**CLEAN_ENV, **frail.env}, stdin=subprocess.PIPE, stderr=subprocess.PIPE
             )
             assert task.stdin
             # It takes these from the pipe only once it has read the table.
@@ -200,7 +200,7 @@ def stage_across_the_loss_of_a_column(frail: FrailCluster, launcher: str) -> tup
 
 
 def test_no_value_of_a_lost_column_shows_in_the_next_one_that_is_added(frail: FrailCluster) -> None:
-    errors, kept, undone = stage_across_the_loss_of_a_column(frail, LAUNCHER)
+    errors, kept, undone = stage_across_the_loss_of_a_column(frail)
 
     assert b"stage it again" in errors
     assert post(frail, f"{undone}/scan", b"{}")["code"] == "no_such_table"

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import subprocess
 import time
 from uuid import uuid4
 
@@ -11,12 +10,11 @@ from pyiceberg.catalog.rest import RestCatalog
 
 from clocks import wrong_clock
 from frail import FrailCluster, StoreRequest, behave
-from harness import CLEAN_ENV, PATIENCE_S, wait_until
-from releases import FORMAT_3, release
+from harness import PATIENCE_S, wait_until
 from repairs import NO_PACKS, TABLE, Writer, create, notes
 from test_backup import NEW, VAULT, connect, keys, objects, on_key, refusal, serve
-from test_stopped_table_restores import MONDAY, back_up_monday, paused_at, reads_rows, restore
 from test_stopped_table_restores import TABLE as ORDERS
+from test_stopped_table_restores import paused_at
 
 
 def index_of(frail: FrailCluster) -> list[str]:
@@ -58,20 +56,6 @@ def test_a_dropped_table_stays_in_the_backup_until_its_time_is_up(frail: FrailCl
     frail.run("backup", "--to", VAULT, "--keep-dropped", "1ms")
     assert "has no table" in refusal(frail, *one, "back.none")
     assert not keys(frail, f"{VAULT.removeprefix('s3://lake/')}/files/")
-
-
-def test_a_backup_spoils_no_restore_of_a_dropped_table_on_nodes_that_cannot_mark_it(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    back_up_monday(frail)
-    frail.run("table", "drop", ORDERS, "--yes")
-
-    with paused_at(frail, reads_rows, *restore(MONDAY)) as slow:
-        assert "is being restored" in refusal(frail, "backup", "--to", MONDAY, "--keep-dropped=0s")
-        frail.run("backup", "--to", MONDAY)
-
-    assert slow.wait(PATIENCE_S) == 0, slow.communicate()[1]
-    frail.run(*restore(MONDAY, "shop.again"))
-    assert frail.count(ORDERS) == frail.count("shop.again") == 3
 
 
 def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailCluster) -> None:
@@ -168,14 +152,6 @@ def back_up_a_drop(frail: FrailCluster) -> None:
     frail.run("backup", "--to", VAULT)
     frail.run("table", "drop", TABLE, "--yes")
     frail.run("backup", "--to", VAULT)
-
-
-def test_the_last_release_uses_a_backup_of_its_own_cluster_after_a_drop(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    back_up_a_drop(frail)
-
-    for words in (["restore", "--from", VAULT, "--store", NEW], ["backup", "--to", VAULT]):
-        subprocess.run([frail.launcher, *words], env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
 
 
 @pytest.mark.parametrize("place", [-2, -1], ids=["part", "notes"])

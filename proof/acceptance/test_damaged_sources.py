@@ -9,7 +9,6 @@ from clocks import wrong_clock
 from frail import FrailCluster
 from harness import PATIENCE_S, wait_until
 from known import known, the_fault
-from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, create, notes, stop_nodes
 from test_backup import NEW, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
 from test_backup_contents import back_up_a_drop
@@ -129,25 +128,6 @@ def test_a_restore_does_without_a_damaged_object_that_describes_the_cluster(frai
         assert restore.returncode == 0, errors
     serve(frail, NEW)
     assert notes(frail) == ["row"]
-
-
-@known("N819: copies that a run of 0.3 has erased look like copies that the store has lost")
-def test_backups_go_on_after_a_killed_run_of_the_last_release(
-    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    old = str(release(FORMAT_3) / "tidewater")
-    frail.launcher = old
-    back_up_a_drop(frail)
-    create(frail, table="kept.other")
-
-    with monkeypatch.context() as patch:
-        patch.setattr("harness.LAUNCHER", old)
-        kill_at(frail, "/vault/index/", "backup", "--to", VAULT)
-
-    backup = frail.spawn("backup", "--to", VAULT, stderr=subprocess.PIPE)
-    errors = backup.communicate(timeout=PATIENCE_S)[1]
-    with the_fault():
-        assert backup.returncode == 0, errors
 
 
 def test_a_restore_names_the_lost_list_of_dropped_tables(frail: FrailCluster) -> None:

@@ -2,14 +2,12 @@
 
 import os
 import subprocess
-import uuid
 
 import pytest
 
 from frail import FrailCluster
-from harness import CLEAN_ENV, PATIENCE_S
+from harness import PATIENCE_S
 from known import known, the_fault
-from releases import FORMAT_3, release
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_written_positions
 from test_backup import NEW, TWO, VAULT, connect, lose_all_of_a_split_shards_child
 
@@ -66,17 +64,3 @@ def test_a_backup_needs_no_more_memory_for_a_table_that_is_spread_over_many_shar
     with the_fault():
         assert b"OutOfMemoryError" not in errors
     assert backup.returncode == 0, errors
-
-
-@known("N583: in an empty table, a job with a client of 0.3 makes the same call as that release's restore")
-def test_a_job_that_is_named_like_a_restore_does_not_spoil_the_backup_of_a_new_table(frail: FrailCluster) -> None:
-    frail.start_nodes()
-    create(frail)
-    old = [str(release(FORMAT_3) / "tidewater"), "transaction", "open", TABLE, f"restore-{uuid.uuid4()}"]
-    subprocess.run(old, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
-    Writer(frail).append("row")
-
-    report = frail.json("restore", "--from", "s3://lake/frail", "--store", NEW)
-
-    with the_fault():
-        assert not report.get("tables_half_restored")

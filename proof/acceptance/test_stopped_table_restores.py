@@ -12,9 +12,8 @@ import pytest
 import tidewater
 
 from frail import FrailCluster, StoreRequest
-from harness import CLEAN_ENV, PATIENCE_S
-from releases import FORMAT_3, release
-from repairs import NO_PACKS, copy, delete, post, shards_of, stop_nodes
+from harness import PATIENCE_S
+from repairs import post, stop_nodes
 from test_backup import connect, held_at, keys, on_key, paused_at, refusal
 from test_posted_rows import answer_to
 
@@ -180,47 +179,6 @@ def test_a_restore_goes_on_with_a_later_backup_and_leaves_nothing_of_a_damaged_o
         assert client.list_tables() == ["shop.copy", TABLE]
 
 
-def test_a_restore_starts_over_on_nodes_that_cannot_mark_its_table(frail: FrailCluster) -> None:
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    back_up_monday(frail)
-    with connect(frail) as client:
-        client.delete(TABLE, "id < 20")
-        work_a_day(frail, client, TABLE, 2)
-
-    with paused_at(frail, reads_rows, *restore(MONDAY, "shop.copy")) as slow:
-        frail.run("backup", "--to", MONDAY)
-
-    complaint = slow.communicate(timeout=PATIENCE_S)[1]
-    assert slow.returncode == 0, complaint
-    assert frail.count("shop.copy") == 3
-
-
-def test_restored_keys_are_doubted_if_a_home_that_had_no_mark_loses_their_rows(frail: FrailCluster) -> None:
-    def post_to_both_tablets(table: str, first: int) -> set[str]:
-        return {answer_to(frail, table, f"key-{number}", {"id": number}) for number in range(first, first + 12)}
-
-    del frail.urls[1]
-    frail.launcher = str(release(FORMAT_3) / "tidewater")
-    frail.start_nodes(*NO_PACKS)
-    frail.run("table", "create", TABLE, "--columns", "id long", "--tablets", "2")
-    assert post_to_both_tablets(TABLE, 0) == {"stored"}
-    frail.run("backup", "--to", MONDAY)
-    frail.run(*restore(MONDAY, "shop.copy"))
-    assert post_to_both_tablets("shop.copy", 100) == {"stored"}
-    home = shards_of(frail, "shop.copy")[0]
-    stop_nodes(frail)
-    log = copy(frail, f"^shards/{home}/log/")
-    opening = min(key for key, content in log.items() if b"restore-" in content)
-    delete(frail, [key for key in log if key >= opening])
-
-    assert frail.json("accept-loss", "--yes").get("tables_with_holes") == ["shop.copy"]
-
-    frail.start_nodes()
-    before = frail.count("shop.copy")
-    answers = [answer_to(frail, "shop.copy", f"key-{number}", {"id": number}) for number in range(12)]
-    assert frail.count("shop.copy") - before == answers.count("stored") < len(answers)
-
-
 def test_a_table_comes_back_with_its_whole_definition_and_only_under_a_free_name(frail: FrailCluster) -> None:
     frail.start_nodes()
     with connect(frail) as client:
@@ -252,10 +210,25 @@ def test_a_table_comes_back_with_its_whole_definition_and_only_under_a_free_name
     assert "already exists" in refusal(frail, *restore(MONDAY, "shop.empty"))
 
 
+def test_a_restore_writes_no_version_for_each_schema_that_the_table_has_had(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    with connect(frail) as client:
+        client.create_table(TABLE, {"id": "int64"}, tablets=2)
+        for number in range(20):
+            client.add_column(TABLE, f"note_{number}", "string")
+    frail.run("backup", "--to", MONDAY)
+    before = set(frail.keys("metadata.json$"))
+
+    frail.run(*restore(MONDAY, "shop.copy"))
+
+    assert len(set(frail.keys("metadata.json$")) - before) < 5
+    assert definition(frail, "shop.copy")["schemas"][:21] == definition(frail, TABLE)["schemas"]
+
+
 def test_a_job_cannot_take_a_restores_name_in_a_table_without_rows(frail: FrailCluster) -> None:
     frail.start_nodes()
     frail.run("table", "create", TABLE, "--columns", "id long")
-    name, earlier = (f"restore-{uuid4()}" for _ in range(2))
+    name = f"restore-{uuid4()}"
 
     assert "another name" in post(frail, f"{TABLE}/transactions/{name}/open").get("message", "")
     assert "another name" in refusal(frail, "transaction", "open", TABLE, name)
@@ -263,13 +236,8 @@ def test_a_job_cannot_take_a_restores_name_in_a_table_without_rows(frail: FrailC
         with pytest.raises(tidewater.TidewaterError, match="another name"):
             client.transaction(TABLE, name)
         assert client.list_transactions(TABLE) == []
-
-    # A job that took such a name with a client of 0.3 keeps it.
-    old = [str(release(FORMAT_3) / "tidewater"), "transaction", "open", TABLE, earlier]
-    subprocess.run(old, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
-    assert "handle" in post(frail, f"{TABLE}/transactions/{earlier}/open")
-    with connect(frail) as client, client.transaction(TABLE, earlier) as out:
-        out.commit("done")
+    bare = {"op": "open_transaction", "table": TABLE, "name": name, "token": 1, "replaces": 0}
+    assert "another name" in frail.call(bare).get("message", "")
 
 
 def test_no_user_makes_or_removes_the_sign_of_a_restore(frail: FrailCluster) -> None:

@@ -1,7 +1,6 @@
 """A job's side of a transaction."""
 
 import os
-import re
 import secrets
 import threading
 from collections.abc import Iterable
@@ -21,8 +20,6 @@ from .._values._fitting import ArrowStream, OnRejected, Rows
 from ._parts import Part, PartWriter, fitter_for, start
 from ._stream import check_cursor
 
-_OF_A_RESTORE = re.compile("restore-[0-9a-fA-F-]{36}")
-
 
 @dataclass(frozen=True)
 class TransactionState:
@@ -40,12 +37,6 @@ class Transactions:
 
     async def open(self, table: str, name: str) -> Message:
         """Each try names the holder that it fences, so one that arrives late cannot fence a newer holder."""
-        # It would make the table look half restored, and a node cannot tell it from a restore by 0.3.
-        if _OF_A_RESTORE.fullmatch(name) and all(each.name != name for each in await self.states(table)):
-            raise TidewaterError(
-                ErrorCode.BAD_REQUEST,
-                '"restore-" and a UUID is the name of a table\'s restore. Give the transaction another name',
-            )
         replaces = 0
         while True:
             call = {"op": "open_transaction", "table": table, "name": name, "replaces": replaces}

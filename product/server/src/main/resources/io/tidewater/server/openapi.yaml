@@ -620,6 +620,7 @@ components:
       properties:
         op: {const: create_table}
         restoring: {type: string, description: 'Set by a restore, to keep writers out until finish_restore.'}
+        history: {type: array, items: {type: object}, description: 'Set by a restore: the steps that follow the first schema, each with a schema or a change.'}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         schema: {$ref: '#/components/schemas/Schema'}

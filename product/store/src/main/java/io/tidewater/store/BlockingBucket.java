@@ -1,5 +1,7 @@
 package io.tidewater.store;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.time.Duration;
@@ -66,15 +68,20 @@ public final class BlockingBucket {
 
     /** The first page that is not empty. */
     public List<String> firstKeys(String prefix) {
-        Supplier<CompletableFuture<Bucket.Page>> request = () -> bucket.list(prefix, "");
-        while (request != null) {
-            Bucket.Page page = ask("list it, which needs s3:ListBucket", request);
-            if (!page.keys().isEmpty()) {
-                return page.keys();
-            }
-            request = page.next();
-        }
-        return List.of();
+        return pagesOf(prefix, "").map(Bucket.Page::keys).filter(keys -> !keys.isEmpty()).findFirst().orElse(List.of());
+    }
+
+    /** All the keys after {@code startAfter}, in the order in which the store gives them. */
+    List<String> list(String prefix, String startAfter) {
+        return pagesOf(prefix, startAfter).flatMap(page -> page.keys().stream()).toList();
+    }
+
+    private Stream<Bucket.Page> pagesOf(String prefix, String startAfter) {
+        String aim = "list it, which needs s3:ListBucket";
+        return Stream.iterate(
+                ask(aim, () -> bucket.list(prefix, startAfter)),
+                Objects::nonNull,
+                page -> page.next() == null ? null : ask(aim, page.next()));
     }
 
     public void delete(String... keys) {

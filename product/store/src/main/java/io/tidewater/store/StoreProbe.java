@@ -1,5 +1,9 @@
 package io.tidewater.store;
 
+import java.util.concurrent.CompletableFuture;
+import io.tidewater.api.time.Futures;
+import java.util.stream.IntStream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -10,6 +14,7 @@ import java.util.UUID;
 /**
  * Tests what safety rests on before a node uses a bucket. Some stores accept {@code If-None-Match} and overwrite anyway,
  * always or {@linkplain FenceRace in a race}. On those, two owners could both acknowledge the same log position.
+ * Others list keys out of order, or ignore where a listing is to start.
  *
  * <p>The test leaves one small object, {@code stripe}, which says the bucket's place in the list of buckets. A node that
  * was given them in another order would see its shards as empty.
@@ -22,6 +27,12 @@ public final class StoreProbe {
 
     private static final String NEVER_WRITTEN = Striping.PROBES + "absent";
     private static final String RACES = Striping.PROBES + "race-";
+    private static final String LISTINGS = Striping.PROBES + "list-";
+
+    /** A store that shuffles its listings gets both of them right once in 2,880 starts. */
+    private static final int LISTED_KEYS = 5;
+
+    private static final String NEEDS_LISTINGS = ", so a node could not find the end of a log";
     private static final String FORGETFUL = "does not show an object that it has just stored";
 
     private StoreProbe() {}
@@ -60,10 +71,33 @@ public final class StoreProbe {
         }
         if (!bucket.passedProbe) {
             // A node that lacked a permission would start, and then never take a shard over or never free any space.
-            bucket.firstKeys(KEY);
+            checkListings(bucket);
             bucket.get(NEVER_WRITTEN);
             checkFence(bucket);
             bucket.passedProbe = true;
+        }
+    }
+
+    /** A replay finds the end of a log by listing after a key, so a listing that is short or out of order would hide rows. */
+    private static void checkListings(BlockingBucket bucket) {
+        String folder = LISTINGS + UUID.randomUUID() + "-";
+        List<String> keys = IntStream.range(0, LISTED_KEYS).mapToObj(number -> folder + number).toList();
+        Futures.await(Futures.all(keys.stream()
+                .map(key -> CompletableFuture.runAsync(() -> bucket.put(key, new byte[0]), Thread::startVirtualThread))
+                .toList()));
+        List<String> all;
+        List<String> later;
+        try {
+            all = bucket.list(folder, "");
+            later = bucket.list(folder, keys.getFirst());
+        } finally {
+            bucket.delete(keys.toArray(String[]::new));
+        }
+        if (!all.equals(keys)) {
+            throw bucket.unfit("does not list the objects that it has just stored, in the order of their keys" + NEEDS_LISTINGS);
+        }
+        if (!later.equals(keys.subList(1, LISTED_KEYS))) {
+            throw bucket.unfit("does not list just the keys after a given one (start-after), in order" + NEEDS_LISTINGS);
         }
     }
 

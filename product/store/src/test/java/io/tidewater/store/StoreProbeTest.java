@@ -1,5 +1,6 @@
 package io.tidewater.store;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +32,35 @@ class StoreProbeTest {
                         : method.invoke(second, arguments));
 
         assertThatThrownBy(() -> check(overwriting)).hasMessageContaining("ignores put-if-absent");
+    }
+
+    /** How a store gets its listings wrong. */
+    enum Listing {
+        BACKWARDS,
+        EMPTY,
+        EMPTY_AFTER_A_KEY,
+        FROM_THE_START
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStoreWhoseListingsAreWrongIsRefused(Listing fault) {
+        var mislisting = (Bucket) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Bucket.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("list")) {
+                        return method.invoke(second, arguments);
+                    }
+                    String after = fault == Listing.FROM_THE_START ? "" : (String) arguments[1];
+                    return second.list((String) arguments[0], after).thenApply(page -> switch (fault) {
+                        case BACKWARDS -> new Bucket.Page(page.keys().reversed(), null);
+                        case EMPTY -> new Bucket.Page(List.of(), null);
+                        case EMPTY_AFTER_A_KEY -> after.isEmpty() ? page : new Bucket.Page(List.of(), null);
+                        case FROM_THE_START -> page;
+                    });
+                });
+
+        assertThatThrownBy(() -> check(mislisting)).hasMessageContaining("does not list");
+        assertThat(new BlockingBucket(second).firstKeys("")).containsExactly("stripe");
     }
 
     /** When a gateway that has no atomic write looks for the key. */

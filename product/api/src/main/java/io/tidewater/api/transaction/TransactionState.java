@@ -15,11 +15,4 @@ public record TransactionState(
         long token,
         long commits,
         long rows,
-        @Nullable String cursor) {
-    private static final Pattern OF_A_RESTORE = Pattern.compile("restore-[0-9a-fA-F-]{36}");
-
-    /** Such names are kept for the transaction that commits a restored table's rows. */
-    public static boolean isNamedAsARestore(String name) {
-        return OF_A_RESTORE.matcher(name).matches();
-    }
-}
+        @Nullable String cursor) {}

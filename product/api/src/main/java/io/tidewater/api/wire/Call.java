@@ -1,5 +1,6 @@
 package io.tidewater.api.wire;
 
+import io.tidewater.api.table.SchemaStep;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -68,6 +69,7 @@ public sealed interface Call<R extends Reply> {
      *
      * @param rules those of the table that {@code schema} was taken from, for a table that is to be like it
      * @param restoring for {@link TableRules#restoring}
+     * @param history for a restore: the steps that follow {@code schema}. The table is created as they leave it
      */
     @JsonTypeName("create_table")
     record CreateTable(
@@ -77,7 +79,8 @@ public sealed interface Call<R extends Reply> {
             int tablets,
             List<String> partitionBy,
             @Nullable TableRules rules,
-            @Nullable String restoring)
+            @Nullable String restoring,
+            @Nullable List<SchemaStep> history)
             implements ToTablet<Reply.Table> {
 
         public CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy) {
@@ -91,7 +94,7 @@ public sealed interface Call<R extends Reply> {
                 int tablets,
                 List<String> partitionBy,
                 @Nullable TableRules rules) {
-            this(table, tableId, schema, tablets, partitionBy, rules, null);
+            this(table, tableId, schema, tablets, partitionBy, rules, null, null);
         }
     }
 

@@ -1,5 +1,10 @@
 package io.tidewater.cli.backup;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import io.tidewater.api.wire.Wire;
+import io.tidewater.api.table.SchemaStep;
+import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
@@ -55,6 +60,9 @@ final class TableRestore {
 
     private static final int KEYS_AT_ONCE = 10_000;
 
+    /** The schemas that a table is created with must also fit in the call that takes them to another tablet. */
+    private static final int HISTORY_BYTES = Limits.MAX_REQUEST_BYTES / 2;
+
     /** Rows that are all staged, or with no writer were committed by an earlier run. */
     record Staged(
             @Nullable TransactionWriter writer,
@@ -82,20 +90,14 @@ final class TableRestore {
             staged = Futures.await(OneTable.read(source, name, shop, this::stage));
         } catch (TidewaterException failure) {
             TableDefinition unfinished = own;
-            if (unfinished != null
-                    && unfinished.rules().restoring() != null
-                    && !failure.code().retryable()) {
+            if (unfinished != null && !failure.code().retryable()) {
                 session.await(drop(unfinished).exceptionally(_ -> new Reply.Done()));
             }
             throw failure;
         }
         if (staged.writer != null) {
-            boolean marked = staged.writer.table().rules().restoring() != null;
-            session.await(
-                    staged.writer.commit(RestoringTransaction.cursorOf(staged.source, marked, staged.rowsCounted)));
-            if (marked) {
-                change(staged.writer.table(), new DefinitionChange.FinishRestore());
-            }
+            session.await(staged.writer.commit(RestoringTransaction.cursorOf(staged.source, staged.rowsCounted)));
+            change(staged.writer.table(), new DefinitionChange.FinishRestore());
         }
         // A small commit goes through the log, and stock readers should have it too.
         session.await(session.checkpoints().checkpoint(target));
@@ -111,7 +113,7 @@ final class TableRestore {
         own = creation.table().definition();
         TableDefinition table = repeatChanges(creation.table().definition(), model);
         TransactionWriter writer =
-                session.await(session.transactions().openForARestore(target, RestoringTransaction.nameFor(model)));
+                session.await(session.transactions().open(target, RestoringTransaction.nameFor(model)));
         if (!writer.table().id().equals(table.id())) {
             throw taken("has just been restored or created by someone else");
         }
@@ -126,9 +128,10 @@ final class TableRestore {
         return new Staged(writer, rows.get(), rowsCountedByWriters(from.image()), model, from.source());
     }
 
-    /** Makes the table as the model began, or gives the finished one that has its name. */
+    /** Creates the table with the model's history of schemas, or returns the finished table that has its name. */
     private Tables.Creation create(TableDefinition model, String mark) {
         TableDefinition first = model.upTo(0);
+        List<SchemaStep> history = historyForOneCall(model);
         while (true) {
             var call = new Call.CreateTable(
                     target,
@@ -137,27 +140,34 @@ final class TableRestore {
                     model.tablets(),
                     first.partitionBy(),
                     TableRules.NONE.withPartitionings(first.rules().partitionings()),
-                    mark);
+                    mark,
+                    history.isEmpty() ? null : history);
             Tables.Creation creation = session.await(session.tables().unlessItExists(target, () -> session.call(call)));
             TableDefinition table = creation.table().definition();
-            if (creation.isNew() || (table.rules().restoring() == null && !isOwnAndEmpty(table))) {
+            if (creation.isNew() && table.rules().restoring() == null) {
+                session.await(drop(table));
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST, "the nodes cannot keep writers out of " + target + " during its restore. Upgrade them first");
+            }
+            if (creation.isNew() || table.rules().restoring() == null) {
                 return creation;
             }
             session.await(drop(table));
         }
     }
 
-    /** Below level 4 a table has no mark, so a run that starts over knows its own by the id. A writer may have got in. */
-    private boolean isOwnAndEmpty(TableDefinition table) {
-        TableDefinition made = own;
-        if (made == null || made.rules().restoring() != null || !made.id().equals(table.id())) {
-            return false;
+    /** Each version of a table lists all its schemas, so a version for each step would cost the square of their number. */
+    private static List<SchemaStep> historyForOneCall(TableDefinition model) {
+        var steps = new ArrayList<SchemaStep>();
+        long bytes = 0;
+        for (int id = 1; id <= model.schemaId(); id++) {
+            bytes += Wire.JSON.valueToTree(model.schemas().get(id)).toString().getBytes(StandardCharsets.UTF_8).length;
+            if (bytes > HISTORY_BYTES) {
+                break;
+            }
+            steps.add(SchemaStep.thatMade(model, id));
         }
-        var rows = new AtomicLong();
-        try (Scan scan = session.scans().read(target, ScanRequest.all(), session::await)) {
-            scan.forEach(batch -> rows.addAndGet(batch.rowCount()));
-        }
-        return rows.get() == 0;
+        return steps;
     }
 
     /** It is refused if the table's own run has finished meanwhile. */
@@ -166,11 +176,10 @@ final class TableRestore {
                 new Call.DropTable(target, unfinished.id(), unfinished.rules().restoring()));
     }
 
-    /** Former names, partition fields and the keys of posts all go by earlier schemas, so the table is taken through each. */
+    /** Gives the table the model's rules, and any schemas that did not fit in its creation. It gets no retention: its rows may be wanted just because they have expired. */
     private TableDefinition repeatChanges(TableDefinition created, TableDefinition model) {
-        // The rows may be wanted just because they have expired.
-        TableDefinition table = change(created, new DefinitionChange.SetRetention(null));
-        for (int id = 1; id <= model.schemaId(); id++) {
+        TableDefinition table = created;
+        for (int id = created.schemaId() + 1; id <= model.schemaId(); id++) {
             Optional<DefinitionChange> change = model.changeThatMade(id);
             table = change.isPresent()
                     ? change(table, change.get())
@@ -250,10 +259,7 @@ final class TableRestore {
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), some, List.of(), List.of(), null, null))));
-        boolean needsASign = table.rules().restoring() == null && tablet.index() > 0;
-        Stream.concat(
-                        TornRestore.signOf(tablet.keys()).filter(_ -> needsASign).stream(),
-                        tablet.keys().stream().map(SavedKey::state))
+        tablet.keys().stream().map(SavedKey::state)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some, null))));

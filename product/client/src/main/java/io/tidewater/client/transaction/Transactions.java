@@ -44,27 +44,7 @@ public final class Transactions {
 
     /** Fences the name's earlier holders, and gives a writer that has the last committed cursor. */
     public CompletableFuture<TransactionWriter> open(TableName table, String name) {
-        return Operation.run(
-                caller,
-                operation -> TransactionState.isNamedAsARestore(name)
-                        ? requireKnown(operation, table, name).thenCompose(known -> take(operation, table, name, 0))
-                        : take(operation, table, name, 0));
-    }
-
-    /** The same for {@code tidewater restore --table}, which alone may take a new name of its kind. */
-    public CompletableFuture<TransactionWriter> openForARestore(TableName table, String name) {
         return Operation.run(caller, operation -> take(operation, table, name, 0));
-    }
-
-    /** It would make the table look half restored, and a node cannot tell it from a restore by 0.3. */
-    private static CompletableFuture<Void> requireKnown(Operation operation, TableName table, String name) {
-        return operation.call(new Call.ListTransactions(table)).thenAccept(listed -> {
-            if (listed.transactions().stream().noneMatch(each -> each.name().equals(name))) {
-                throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST,
-                        "\"restore-\" and a UUID is the name of a table's restore. Give the transaction another name");
-            }
-        });
     }
 
     /** A try fails only if another holder has come since the last, so rivals cannot keep each other out. */

@@ -224,30 +224,8 @@ public final class Backup implements Source.Sink {
                 // A later run that has finished has deleted the last index, and this run's copies.
                 .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
                         .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure)))
-                .thenCompose(result -> finish(runs, begun, result))
+                .thenCompose(result -> runs.finish(begun, begun.entry().source(), result))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
-    }
-
-    private CompletableFuture<Runs.Run> finish(Runs runs, Runs.Run begun, RunResult result) {
-        RunEntry entry = begun.entry();
-        String id = entry.id() + (result.droppedParts().isEmpty() ? "" : Index.WITH_DROPPED);
-        var notes = new RunEntry(id, entry.beganAtMillis(), entry.from(), entry.source(), result);
-        CompletableFuture<Void> noted = result.equals(result.withoutNotes())
-                ? Futures.done()
-                : shop.upload(backup, IndexPart.keyOfNotes(run), Envelope.BACKUP.write(notes, Levels.NEWEST));
-        List<Integer> outdated =
-                superseded.stream().map(RunResult.Superseded::part).distinct().toList();
-        return noted.thenCompose(_ -> shop.batches().each(outdated, part -> rewrite(new Runs.Run(run, notes), part)))
-                .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
-                        .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure)))
-                .thenCompose(_ -> runs.finish(new Runs.Run(run, notes), entry.source(), result.withoutNotes()));
-    }
-
-    /** Leaves out the superseded entries, for a reader that has no notes. */
-    private CompletableFuture<Void> rewrite(Runs.Run noted, int number) {
-        return Index.read(backup, noted, number, shop)
-                .thenApplyAsync(part -> Envelope.BACKUP.write(part, Levels.NEWEST), shop.background())
-                .thenCompose(bytes -> backup.overwrite(IndexPart.keyOf(run, number), bytes));
     }
 
     private void supersede(Set<TableName> tables) {

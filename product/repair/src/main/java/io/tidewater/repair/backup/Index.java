@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 
 /** Between tables and their entries in a backup's index. */
 final class Index {
-    /** Ends the id in the last entry of a run that has dropped tables. Release 0.3 would refuse a field that said so. */
-    static final String WITH_DROPPED = "+dropped";
+    /** In a backup that release 0.4 made, this ends the id of a run whose notes list dropped tables. */
+    private static final String WITH_DROPPED = "+dropped";
 
     private Index() {}
 
@@ -37,7 +37,7 @@ final class Index {
                 && finished.result().droppedParts().isEmpty();
     }
 
-    /** With its notes, unless those are lost: the tables that the cluster had can be read without them. */
+    /** A run of release 0.4 comes with its notes, unless those are lost: the tables that the cluster had can be read without them. */
     static CompletableFuture<Optional<Runs.Run>> lastFinished(ObjectStore backup, Runs runs) {
         return runs.lastFinished().thenCompose(last -> {
             if (last.isEmpty()) {

@@ -104,12 +104,10 @@ public final class ClusterSource implements Source {
         return readEachLog(state -> {
                     for (Tablet tablet : state.tablets()) {
                         TableDefinition table = tablet.definition();
-                        List<SavedTransaction> runs = tablet.transactions().entries();
                         if (tablet.isHome()
                                 && !tablet.isDropped()
-                                && RestoringTransaction.isUnfinished(table, runs)
                                 && ids.stream()
-                                        .anyMatch(id -> RestoringTransaction.mayReadABackupOf(table, runs, id))) {
+                                        .anyMatch(id -> RestoringTransaction.readsABackupOf(table, id))) {
                             found.add(table.name());
                         }
                     }

@@ -137,41 +137,17 @@ class TornRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N312: only the restore's transaction shows it, and 0.3 let that be deleted",
-            withExceptions = MultipleFailuresError.class)
-    void aTabletThatLosesItsCreationIsStoppedThoughTheRestoresTransactionWasDeleted() {
-        restoreAndAppend(3);
-        log(0, new LogRecord.Forget(ref(0), RestoringTransaction.nameFor(TABLE), 7));
-
-        List<Tablet> tablets = tabletsIn(repair(cutToItsClaim(shard -> !shard.equals(HOME)), Remedy.ACCEPT_LOSS));
-
-        assertThat(rowsIn(tablets.getFirst())).isEqualTo(TABLETS);
-        assertSoftly(fault -> fault.assertThat(openAtAWrongOffset(tablets)).isEmpty());
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "N312: the keys that 0.3 restores look like the tablet's own beside rows",
-            withExceptions = MultipleFailuresError.class)
-    void aHomeThatLosesAllOfARestoreIsNoticedThoughTheTableHasOnlyPosts() {
+    void aHomeThatLosesAllOfAnUnmarkedRestoreIsNoticedThoughTheTableHasOnlyPosts() {
         List<SavedKey> keys = List.of(new SavedKey(1, 2, 3, 0, 4));
         var home = new TornRestore.Remnant(TABLE, true, List.of(), List.of(), false);
         var withKeys = new TornRestore.Remnant(TABLE, false, List.of(), keys, false);
-        var postedToSince = new TornRestore.Remnant(TABLE, false, List.of(), keys, true);
+        List<SavedKey> withKeyZero = List.of(new SavedKey(0, 0, 3, 0, 0), keys.getFirst());
+        var postedToSince = new TornRestore.Remnant(TABLE, false, List.of(), withKeyZero, true);
         var idle = new TornRestore(TABLE, false, List.of(), List.of(home, withKeys, withKeys));
         var inUse = new TornRestore(TABLE, false, List.of(), List.of(home, postedToSince, postedToSince));
 
         assertThat(idle.mayLackRows()).isTrue();
-        assertSoftly(fault -> fault.assertThat(inUse.mayLackRows()).isTrue());
-    }
-
-    private MemoryBucket cutToItsClaim(Predicate<ShardId> isCut) {
-        return cutTo(
-                manifests.stream()
-                        .map(each -> isCut.test(each.shard()) ? 1 : each.position())
-                        .toList(),
-                positions());
+        assertThat(inUse.mayLackRows()).isTrue();
     }
 
     private static List<Integer> openAtAWrongOffset(List<Tablet> tablets) {
@@ -195,7 +171,9 @@ class TornRestoreTest {
             log(index, new LogRecord.Adopted(ref(index), List.of(stream), List.of(), List.of(), null));
         }
         beforeTheCommit = positions();
-        String cursor = RestoringTransaction.cursorOf(SOURCE, marked, TABLETS);
+        String cursor = marked
+                ? RestoringTransaction.cursorOf(SOURCE, TABLETS)
+                : "the backup of 2027-01-15T08:00:00Z; rows that writers had counted: " + TABLETS;
         log(0, new LogRecord.Append(ref(0), run, 7, 0, 1, 0, cursor, TABLETS, rows(TABLETS), null, true, null));
         if (marked) {
             TableDefinition open = new DefinitionChange.FinishRestore().applyTo(table, 0);

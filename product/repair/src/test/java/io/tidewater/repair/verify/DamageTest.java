@@ -257,7 +257,7 @@ class DamageTest {
                 0,
                 1,
                 rows,
-                RestoringTransaction.cursorOf(new Provenance(null, List.of(), 1, 0L), true, counted),
+                RestoringTransaction.cursorOf(new Provenance(null, List.of(), 1, 0L), counted),
                 List.of(),
                 1,
                 false);

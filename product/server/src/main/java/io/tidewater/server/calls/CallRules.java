@@ -1,5 +1,8 @@
 package io.tidewater.server.calls;
 
+import java.util.Optional;
+import java.util.Objects;
+import io.tidewater.api.table.SchemaStep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.Limits;
@@ -91,6 +94,7 @@ public final class CallRules {
                 create.partitionBy().forEach(transform -> name("partition_by", transform, MAX_SHORT_TEXT));
                 schema(create.schema());
                 cursor(create.restoring());
+                history(create);
             }
             case Call.AlterTable alter -> {
                 tableId(alter.tableId());
@@ -237,6 +241,15 @@ public final class CallRules {
 
     private static void tableId(@Nullable String id) {
         text("table_id", id, MAX_SHORT_TEXT);
+    }
+
+    private static void history(Call.CreateTable create) {
+        List<SchemaStep> steps = Objects.requireNonNullElse(create.history(), List.of());
+        require(steps.isEmpty() || create.restoring() != null, "history needs restoring");
+        for (SchemaStep step : steps) {
+            Optional.ofNullable(step.schema()).ifPresent(CallRules::schema);
+            text("change", String.valueOf(step.change()), MAX_CHANGE_TEXT);
+        }
     }
 
     private static void schema(Schema schema) {

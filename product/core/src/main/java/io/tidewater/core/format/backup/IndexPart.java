@@ -66,7 +66,7 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs, List<SavedN
         return FOLDER + run + "-";
     }
 
-    /** Of a run's entry in full. That in the log of runs leaves out what release 0.3 cannot read. */
+    /** Release 0.4 stored a run's whole entry here, and left its superseded and dropped parts out of the one under {@code runs/}. */
     public static String keyOfNotes(long run) {
         return keysOf(run) + "notes";
     }

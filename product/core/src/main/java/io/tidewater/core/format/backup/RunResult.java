@@ -25,7 +25,7 @@ public record RunResult(
         @Since(4) @Nullable List<Superseded> superseded,
         @Since(4) @Nullable List<DroppedPart> dropped) {
     public RunResult {
-        // An absent list is read as an empty one, which release 0.3 would refuse.
+        // An empty list is stored as an absent one, so that the entry needs no later format than its contents do.
         superseded = superseded == null || superseded.isEmpty() ? null : superseded;
         dropped = dropped == null || dropped.isEmpty() ? null : dropped;
     }
@@ -39,10 +39,6 @@ public record RunResult(
      * @param missedAtMillis when the first run began that did not
      */
     public record DroppedPart(int part, long asOfMillis, long missedAtMillis) {}
-
-    public RunResult withoutNotes() {
-        return new RunResult(tables, rows, parts, losses, logEnds, cursorsAhead, null, null);
-    }
 
     public List<DroppedPart> droppedParts() {
         return dropped == null ? List.of() : dropped;

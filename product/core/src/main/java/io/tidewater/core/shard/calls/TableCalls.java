@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.calls;
 
+import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -74,7 +75,24 @@ public final class TableCalls {
                 call.tablets(),
                 List.of(call.schema().validate()),
                 call.partitionBy());
-        TableDefinition definition = plain.revised(rulesFor(call, plain));
+        TableDefinition first = plain.revised(rulesFor(call, plain));
+        List<SchemaStep> history = call.history();
+        return history == null
+                ? create(call, first)
+                : context.resume(Futures.supplyAsync(
+                                () -> after(history, first), context.env().background()))
+                        .thenCompose(definition -> create(call, definition));
+    }
+
+    private static TableDefinition after(List<SchemaStep> history, TableDefinition first) {
+        TableDefinition table = first;
+        for (SchemaStep step : history) {
+            table = step.applyTo(table);
+        }
+        return table;
+    }
+
+    private CompletableFuture<Reply> create(Call.CreateTable call, TableDefinition definition) {
         CompletableFuture<Void> logged = state.named(call.table(), 0) == null
                 ? logCreation(placed(definition))
                 : context.log().barrier(Pace.NOW);
@@ -116,7 +134,7 @@ public final class TableCalls {
     }
 
     private CompletableFuture<Void> logCreation(TableDefinition definition) {
-        requireRoom(state, definition.name(), List.of());
+        requireRoom(state, definition.name(), definition.schemas().subList(0, definition.schemaId()));
         Environment env = context.env();
         Timeline timeline = Timeline.firstIn(state.incarnation());
         return context.uploads()
@@ -163,9 +181,7 @@ public final class TableCalls {
         int from = call.fromSchemaId();
         return redefine(ref, home -> {
             TableDefinition table = home.definition();
-            TableDefinition read = table.upTo(from);
-            call.schema().validate().checkEvolvesFrom(read.schema());
-            Schema wanted = read.history().withUnusedIds(call.schema());
+            Schema wanted = SchemaStep.following(table.upTo(from), call.schema());
             if (from == table.schemaId()) {
                 return table.withSchema(wanted);
             }

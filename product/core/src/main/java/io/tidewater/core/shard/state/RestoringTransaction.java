@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  */
 public final class RestoringTransaction {
     private static final String PREFIX = "restore-";
+    private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-fA-F-]{36}");
     private static final String BACKUP = "the backup of ";
     private static final String MARKED = ", into a table that was shut";
     private static final String AFTER_SOURCE = "; rows that writers had counted: ";
@@ -31,7 +32,7 @@ public final class RestoringTransaction {
     }
 
     static boolean isNamed(String name) {
-        return TransactionState.isNamedAsARestore(name);
+        return NAME.matcher(name).matches();
     }
 
     /**
@@ -62,21 +63,17 @@ public final class RestoringTransaction {
                 ErrorCode.BAD_REQUEST, "transaction \"" + name + "\" must stay: without it, " + harm);
     }
 
-    /** A job of such a name would make its table look half restored. A restore that cannot mark its table opens one before any row comes. */
+    /** Only a table that is being restored may get a new transaction of such a name, since any other would then look half restored. */
     public static void requireNoImpostor(Tablet home, String name) {
-        boolean hasHadRows = home.home().base().snapshotId() != null
-                || home.generations().sealedThrough() > 0
-                || !home.generations().unmerged().isEmpty();
-        if (isNamed(name) && hasHadRows && home.definition().rules().restoring() == null) {
+        if (isNamed(name) && home.definition().rules().restoring() == null) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
-                    "\"" + PREFIX + "\" and a UUID is the name of a table's restore, and "
-                            + home.ref().table() + " has had rows already. Give the transaction another name");
+                    "\"" + PREFIX + "\" and a UUID is the name of a table's restore. Give the transaction another name");
         }
     }
 
-    public static String cursorOf(Provenance source, boolean marked, long rowsCounted) {
-        return describe(source) + (marked ? MARKED : "") + AFTER_SOURCE + rowsCounted;
+    public static String cursorOf(Provenance source, long rowsCounted) {
+        return describe(source) + MARKED + AFTER_SOURCE + rowsCounted;
     }
 
     /** What the new table's rules hold until the restore has finished. */
@@ -84,13 +81,10 @@ public final class RestoringTransaction {
         return table.id() + " of " + describe(source);
     }
 
-    /** Whether this table may be waiting for rows from some backup of the one with that id. Only a mark names the source. */
-    public static boolean mayReadABackupOf(TableDefinition table, List<SavedTransaction> transactions, String tableId) {
+    /** Whether this table is being restored from some backup of the table with that id. */
+    public static boolean readsABackupOf(TableDefinition table, String tableId) {
         String mark = table.rules().restoring();
-        return mark != null
-                ? mark.startsWith(tableId + " of " + BACKUP)
-                : transactions.stream()
-                        .anyMatch(run -> isUnderWay(run) && run.name().equals(PREFIX + tableId));
+        return mark != null && mark.startsWith(tableId + " of " + BACKUP);
     }
 
     private static boolean isUnderWay(SavedTransaction run) {
@@ -121,7 +115,7 @@ public final class RestoringTransaction {
         return table.rules().restoring() != null || awaitsRows(table, transactions);
     }
 
-    /** Below level 4 only the transaction shows it. One that is stopped has been given up. */
+    /** Of a restore below level 4, only the transaction is stored. One that is stopped has been given up. */
     static boolean awaitsRows(TableDefinition table, List<SavedTransaction> transactions) {
         String mark = table.rules().restoring();
         return mark == null

@@ -31,6 +31,7 @@ public record TornRestore(
             List<StreamEntry> streams,
             List<SavedKey> keys,
             boolean hasRows) {
+        /** A restore below level 4 gave each tablet the key 0, which belongs to no post, to show that its keys came from elsewhere. */
         private boolean countsRowsFromElsewhere() {
             return keys.stream().anyMatch(key -> !hasRows || (key.high() == 0 && key.low() == 0))
                     || streams.stream().anyMatch(stream -> stream.nextOffset() > 0 && stream.firstRow() == null);
@@ -41,17 +42,6 @@ public record TornRestore(
         }
     }
 
-    /**
-     * What a restore that cannot mark its table gives a tablet with these keys, which would pass for the tablet's own once it
-     * has rows. It is the key of no post, and lasts as long as they do.
-     */
-    public static Optional<KeyState> signOf(List<SavedKey> adopted) {
-        return adopted.stream()
-                .map(SavedKey::untilMillis)
-                .max(Long::compare)
-                .map(untilMillis -> new KeyState(0, 0, untilMillis, null, null, null));
-    }
-
     /** Whether the offsets, cursors and keys of any tablet may count rows that the table lacks. */
     public boolean mayLackRows() {
         List<SavedTransaction> runs = runs();
@@ -60,7 +50,7 @@ public record TornRestore(
                         && (runs.stream().anyMatch(run -> run.commits() == 0) || (!hasBase && hasNoSoundCommit(runs))));
     }
 
-    /** Below level 4, a home that has lost the opening of the restore's transaction has no sign of its own. */
+    /** A restore below level 4 did not mark its table, so a home that has lost the opening of its transaction shows nothing of it. */
     private boolean hasNoSoundCommit(List<SavedTransaction> runs) {
         return runs.isEmpty()
                 ? tablets.stream().skip(1).anyMatch(Remnant::countsRowsFromElsewhere)
