@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 import time
 from uuid import uuid4
 
@@ -10,7 +11,7 @@ from pyiceberg.catalog.rest import RestCatalog
 
 from clocks import wrong_clock
 from frail import FrailCluster, StoreRequest, behave
-from harness import PATIENCE_S, wait_until
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, wait_until
 from repairs import NO_PACKS, TABLE, Writer, create, notes
 from test_backup import NEW, VAULT, connect, keys, objects, on_key, refusal, serve
 from test_stopped_table_restores import TABLE as ORDERS
@@ -74,11 +75,8 @@ def test_a_jobs_input_is_read_again_if_its_output_is_further_on(frail: FrailClus
             out.commit(client.checkpoint(TABLE).position)
 
     backed_up = json.loads(backup.communicate(timeout=PATIENCE_S)[0])
-    with_notes = frail.json("restore", "--from", VAULT, "--store", f"{NEW}-noted")
-    # Release 0.3 does not read the notes, which come last.
-    on_key(frail, "DELETE", index_of(frail)[-1])
     restored = frail.json("restore", "--from", VAULT, "--store", NEW)
-    for report in (backed_up, with_notes, restored):
+    for report in (backed_up, restored):
         assert (report["tables"], report["rows"]) == (2, 2)
         assert not report.get("cursors_ahead")
     frail.kill_nodes()
@@ -144,21 +142,50 @@ def test_a_restore_from_a_running_cluster_reads_a_jobs_input_again(frail: FrailC
     assert notes(frail) == ["early", "late"]
 
 
-def back_up_a_drop(frail: FrailCluster) -> None:
+def test_a_backup_after_a_mistaken_delete_keeps_the_run_before_it(frail: FrailCluster) -> None:
+    def kept() -> list[tuple[int, int]]:
+        return [(each["run"], each["rows"]) for each in frail.json("restore", "--from", VAULT, "--list-runs")["runs"]]
+
+    del frail.urls[1]
+    frail.start_nodes()
+    create(frail)
+    runs = []
+    for note in ("erased", "first", "second"):
+        Writer(frail).append(note)
+        frail.run("checkpoint", TABLE)
+        runs.append(frail.json("backup", "--to", VAULT)["run"])
+        frail.run("delete", TABLE, "--where", f"note = '{note}'", "--yes")
+    last = frail.json("backup", "--to", VAULT)["run"]
+    assert kept() == [(last, 0), *((run, 1) for run in reversed(runs))]
+
+    frail.run("restore", "--from", VAULT, "--run", str(runs[1]), "--table", TABLE, "--as", "back.first")
+    assert notes(frail, "back.first") == ["first"]
+    assert frail.json("restore", "--from", VAULT, "--run", str(runs[2]), "--store", NEW)["rows"] == 1
+    assert "only a backup has runs" in refusal(frail, "restore", "--from", NEW, "--list-runs")
+
+    frail.run("table", "drop", "back.first", "--yes")
+    with paused_at(frail, reads_a_copy, "restore", "--from", VAULT, "--run", str(runs[0]), "--table", TABLE, "--as", "back.late") as late:
+        only = frail.json("backup", "--to", VAULT, "--keep", "0s")["run"]
+    assert "still keeps" in late.communicate(timeout=PATIENCE_S)[1].decode()
+    assert kept() == [(only, 0)]
+    assert not [key for key in keys(frail, "vault/files/") if key.endswith(".parquet")]
+
+
+def back_up_a_drop(frail: FrailCluster, launcher: str = LAUNCHER) -> None:
     del frail.urls[1]
     frail.start_nodes()
     create(frail)
     Writer(frail).append("row")
-    frail.run("backup", "--to", VAULT)
+    backup = [launcher, "backup", "--to", VAULT]
+    subprocess.run(backup, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
     frail.run("table", "drop", TABLE, "--yes")
-    frail.run("backup", "--to", VAULT)
+    subprocess.run(backup, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
 
 
-@pytest.mark.parametrize("place", [-2, -1], ids=["part", "notes"])
-def test_a_backup_does_not_give_up_dropped_tables_whose_index_is_lost(frail: FrailCluster, place: int) -> None:
+def test_a_backup_does_not_give_up_dropped_tables_whose_index_is_lost(frail: FrailCluster) -> None:
     back_up_a_drop(frail)
 
-    on_key(frail, "DELETE", index_of(frail)[place])
+    on_key(frail, "DELETE", index_of(frail)[-1])
 
     assert "lists dropped tables" in refusal(frail, "backup", "--to", VAULT)
     assert keys(frail, f"{VAULT.removeprefix('s3://lake/')}/files/")
@@ -374,8 +401,8 @@ def test_a_restored_table_names_no_partition_that_had_been_erased(frail: FrailCl
 
 
 def test_an_overtaken_run_deletes_nothing_of_a_backup_that_has_only_dropped_tables(frail: FrailCluster) -> None:
-    def reads_the_notes(request: StoreRequest) -> bool:
-        return request.method == "GET" and request.path.endswith("-notes")
+    def reads_the_index(request: StoreRequest) -> bool:
+        return request.method == "GET" and "/index/" in request.path and "?" not in request.path
 
     del frail.urls[1]
     frail.start_nodes()
@@ -386,7 +413,7 @@ def test_an_overtaken_run_deletes_nothing_of_a_backup_that_has_only_dropped_tabl
     frail.run("table", "drop", TABLE, "--yes")
     frail.run("backup", "--to", VAULT)
 
-    with paused_at(frail, reads_the_notes, "backup", "--to", VAULT) as earlier:
+    with paused_at(frail, reads_the_index, "backup", "--to", VAULT) as earlier:
         frail.run("backup", "--to", VAULT)
 
     earlier.communicate(timeout=PATIENCE_S)
@@ -399,7 +426,7 @@ def test_a_dropped_tables_part_may_be_put_back_during_a_run(frail: FrailCluster)
     back_up_a_drop(frail)
     create(frail, table="kept.live")
     Writer(frail, table="kept.live").append("live")
-    key = index_of(frail)[0]
+    key = index_of(frail)[-1]
     part = on_key(frail, "GET", key)
     on_key(frail, "DELETE", key)
 

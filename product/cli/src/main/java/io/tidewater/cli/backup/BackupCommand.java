@@ -54,14 +54,20 @@ public final class BackupCommand extends Action {
     private boolean trustsCopies;
 
     @Option(
-            names = "--keep-dropped",
+            names = {"--keep", "--keep-dropped"},
             paramLabel = "TIME",
-            description = "How long the backup keeps a table after a run has found it dropped. Default: 7d.")
-    private Duration keepDropped = Duration.ofDays(7);
+            description = "How long the backup keeps a run after the next has replaced it, and a table after a run has found it dropped. Default: 7d.")
+    private Duration keep = Duration.ofDays(7);
 
-    /** @param asOfMillis when it began */
+    /**
+     * What a run has left in the backup.
+     *
+     * @param asOfMillis when it began
+     */
     record Report(
             String to,
+            long run,
+            int earlierRuns,
             long asOfMillis,
             long tables,
             long rows,
@@ -85,10 +91,12 @@ public final class BackupCommand extends Action {
                                 Sources.wholeCluster(cluster, shop),
                                 cluster,
                                 backup,
-                                new Backup.Policy(trustsCopies, keepDropped),
+                                new Backup.Policy(trustsCopies, keep),
                                 shop));
                 var report = new Report(
                         backup.locationOf(""),
+                        run.number(),
+                        run.result().earlierRuns().size(),
                         run.entry().beganAtMillis(),
                         run.result().tables(),
                         run.result().rows(),
@@ -102,12 +110,14 @@ public final class BackupCommand extends Action {
                 return report(
                         terminal,
                         report,
-                        "%s holds %s and %s, with every row that was acknowledged before %s.\n%s."
+                        "%s holds %s and %s, with every row that was acknowledged before %s.\nThis was run %d, and it keeps %s. %s."
                                 .formatted(
                                         report.to,
                                         Words.counted(report.tables, "table"),
                                         Words.counted(report.rows, "row"),
                                         Units.instant(report.asOfMillis),
+                                        report.run,
+                                        Words.counted(report.earlierRuns, "earlier run"),
                                         job.written(shop)));
             }
         });

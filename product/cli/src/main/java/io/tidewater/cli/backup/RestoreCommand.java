@@ -1,5 +1,7 @@
 package io.tidewater.cli.backup;
 
+import java.util.Map;
+import io.tidewater.repair.backup.BackupSource;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -87,8 +89,17 @@ public final class RestoreCommand extends Action {
             description = "Take the Nth last table of that name that was dropped, though another has the name now.")
     private @Nullable Integer dropped;
 
+    @Option(names = "--run", paramLabel = "N", description = "Take this run of the backup. Default: the last.")
+    private @Nullable Long run;
+
+    @Option(names = "--list-runs", description = "List the runs that the backup keeps, and restore nothing.")
+    private boolean listsRuns;
+
     @Mixin
     private ClusterFlags cluster;
+
+    /** @param asOfMillis when it began */
+    record KeptRun(long run, long asOfMillis, long tables, long rows) {}
 
     record TableReport(TableName table, long rows, @Nullable Long asOfMillis) {}
 
@@ -115,7 +126,43 @@ public final class RestoreCommand extends Action {
         if (table != null && (yes || store.given())) {
             throw badUsage("--table goes into the running cluster at --url, and takes neither --store nor --yes");
         }
+        if (listsRuns && (table != null || run != null || yes)) {
+            throw badUsage("--list-runs restores nothing, and takes neither --table, --run nor --yes");
+        }
+        if (listsRuns) {
+            return listRuns(terminal);
+        }
         return table == null ? restoreCluster(terminal) : restoreTable(table, terminal);
+    }
+
+    private Exit listRuns(Terminal terminal) {
+        try (S3Store origin = openOrigin(terminal);
+                var job = new Job(terminal)) {
+            Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
+            List<KeptRun> kept = backupIn(Sources.any(origin.stripes(), origin::beside, shop)).keptRuns().stream()
+                    .map(each -> new KeptRun(
+                            each.number(), each.entry().beganAtMillis(), each.result().tables(), each.result().rows()))
+                    .toList();
+            return report(
+                    terminal,
+                    Map.of("runs", kept),
+                    kept.stream()
+                            .map(each -> "Run " + each.run + " began at " + Units.instant(each.asOfMillis) + ", and has "
+                                    + Words.counted(each.tables, "table") + " and " + Words.counted(each.rows, "row") + ".")
+                            .collect(Collectors.joining("\n")));
+        }
+    }
+
+    private Source sourceIn(S3Store origin, Workshop shop) {
+        Source source = Sources.any(origin.stripes(), origin::beside, shop);
+        return run == null ? source : backupIn(source).chosen(run);
+    }
+
+    private BackupSource backupIn(Source source) {
+        if (source instanceof BackupSource backup) {
+            return backup;
+        }
+        throw new TidewaterException(ErrorCode.BAD_REQUEST, from + " is a cluster, and only a backup has runs");
     }
 
     private Exit restoreTable(TableName name, Terminal terminal) {
@@ -124,7 +171,7 @@ public final class RestoreCommand extends Action {
                 var job = new Job(terminal);
                 var session = new Session(cluster, terminal)) {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
-            Source source = Sources.any(origin.stripes(), origin::beside, shop);
+            Source source = sourceIn(origin, shop);
             TableRestore.Staged staged = new TableRestore(session, terminal, target)
                     .run(dropped == null ? source : droppedIn(source, name, dropped), name, shop);
             Long asOf = staged.source().asOfMillis();
@@ -177,7 +224,7 @@ public final class RestoreCommand extends Action {
                     job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),
                     target.stripes().stream().map(job::reach).toList());
             Workshop shop = job.workshop(to.store());
-            Source source = Sources.any(origin.stripes(), origin::beside, shop);
+            Source source = sourceIn(origin, shop);
             Restore.Outcome outcome = job.await(
                     shop, Restore.run(source, origin.stripes().getFirst().locationOf(""), to, yes, shop));
             var report = new Report(

@@ -46,7 +46,7 @@ import java.util.stream.Stream;
 
 /**
  * One run that brings a backup up to date. It copies what is new, writes an index of its own, and only then makes that
- * the backup. Until that one write the last complete backup stands whole.
+ * the backup. Until that one write the last complete backup stands whole, and afterwards it is one of the {@link KeptRuns}.
  */
 public final class Backup implements Source.Sink {
     static final String RUNS = "runs/";
@@ -65,7 +65,7 @@ public final class Backup implements Source.Sink {
     private final Stock stock;
     private final Copier copier;
     private final long run;
-    private final Duration keepDropped;
+    private final Duration keep;
     private final StoreTime began;
     private final AtomicInteger parts = new AtomicInteger();
     private final Map<TableName, Entry> entries = new ConcurrentHashMap<>();
@@ -80,16 +80,16 @@ public final class Backup implements Source.Sink {
      * How a run treats what earlier ones copied.
      *
      * @param trustsCopies whether to keep their copies without reading them
-     * @param keepDropped how long a table stays after a run has first missed it
+     * @param keep how long a run stays after the next has replaced it, and a table after a run has first missed it
      */
-    public record Policy(boolean trustsCopies, Duration keepDropped) {}
+    public record Policy(boolean trustsCopies, Duration keep) {}
 
     private Backup(ObjectStore backup, Workshop shop, Stock stock, Runs.Run run, Policy policy) {
         this.backup = backup;
         this.shop = shop;
         this.stock = stock;
         this.copier = new Copier(backup, shop, stock, policy.trustsCopies);
-        this.keepDropped = policy.keepDropped;
+        this.keep = policy.keep;
         this.run = run.number();
         long own = run.entry().beganAtMillis();
         long now = shop.loop().wallMillis();
@@ -239,6 +239,7 @@ public final class Backup implements Source.Sink {
 
     private CompletableFuture<RunResult> conclude(ClusterSource source, Optional<Runs.Run> last) {
         int liveParts = parts.get();
+        stock.offerCopiesOfDroppedTables();
         Set<String> kept = ConcurrentHashMap.newKeySet();
         entries.values().forEach(entry -> kept.add(entry.id));
         Set<String> live = Set.copyOf(kept);
@@ -265,11 +266,12 @@ public final class Backup implements Source.Sink {
                                 source.logEnds(),
                                 List.of(),
                                 superseded,
-                                dropped.stream().flatMap(Optional::stream).toList())));
+                                dropped.stream().flatMap(Optional::stream).toList(),
+                                last.map(replaced -> KeptRuns.stillKept(replaced, began, keep)).orElse(null))));
     }
 
     private void requireNotes(Runs.Run last) {
-        if (!keepDropped.isZero() && Index.lacksItsNotes(last)) {
+        if (!keep.isZero() && Index.lacksItsNotes(last)) {
             throw lossOfDropped(IndexPart.keyOfNotes(last.number()), "lists dropped tables");
         }
     }
@@ -277,7 +279,7 @@ public final class Backup implements Source.Sink {
     /** The cluster makes up for a lost part of the index only if it still has all of that part's tables. */
     private void requireNoneHidden(Runs.Run last) {
         List<String> lost = stock.unreadableParts();
-        if (!keepDropped.isZero()
+        if (!keep.isZero()
                 && !lost.isEmpty()
                 && stock.mayHideDropped(
                         last,
@@ -291,7 +293,7 @@ public final class Backup implements Source.Sink {
         return new TidewaterException(
                 ErrorCode.CORRUPT,
                 backup.locationOf(key) + " " + role + ", and is missing or damaged, so the last backup stays as"
-                        + " it was. Put that object back, or give up the dropped tables with --keep-dropped 0s");
+                        + " it was. Put that object back, or give up the dropped tables with --keep 0s, which gives up the earlier runs too");
     }
 
     /**
@@ -304,7 +306,7 @@ public final class Backup implements Source.Sink {
                 .filter(earlier -> earlier.part() == number)
                 .findAny()
                 .orElseGet(() -> new RunResult.DroppedPart(number, last.entry().beganAtMillis(), began.latestMillis()));
-        if (Math.max(0, began.earliestMillis() - dates.missedAtMillis()) >= keepDropped.toMillis()) {
+        if (KeptRuns.hasPassed(keep, dates.missedAtMillis(), began)) {
             return Futures.completed(Optional.empty());
         }
         CompletableFuture<IndexPart> read = Index.read(backup, last, number, shop)
@@ -370,7 +372,7 @@ public final class Backup implements Source.Sink {
                                 throw runs.superseded();
                             }
                         })
-                        : stock.prune().thenCompose(_ -> runs.trimThrough(finished)));
+                        : stock.prune(finished).thenCompose(_ -> runs.trimThrough(finished)));
     }
 
     @Override

@@ -25,18 +25,22 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** The tables of the last complete backup in a prefix. */
+/** The tables of one finished run of a backup: the last, unless another is {@linkplain #chosen chosen}. */
 public final class BackupSource implements Source {
     private final ObjectStore backup;
     private final Workshop shop;
     private final Runs runs;
     private final Runs.Run run;
 
-    private BackupSource(ObjectStore backup, Workshop shop, Runs runs, Runs.Run run) {
+    /** Whether the user asked for just this run, so that no later one may stand in for it. */
+    private final boolean isChosen;
+
+    private BackupSource(ObjectStore backup, Workshop shop, Runs runs, Runs.Run run, boolean isChosen) {
         this.backup = backup;
         this.shop = shop;
         this.runs = runs;
         this.run = run;
+        this.isChosen = isChosen;
     }
 
     /** Nothing if the prefix is not a backup's. */
@@ -57,7 +61,28 @@ public final class BackupSource implements Source {
                         last.orElseThrow(() -> new TidewaterException(
                                 ErrorCode.BAD_REQUEST,
                                 "no backup to " + backup.locationOf("")
-                                        + " has finished yet. Run `tidewater backup` again, and let it end"))));
+                                        + " has finished yet. Run `tidewater backup` again, and let it end")),
+                        false));
+    }
+
+    /** The runs that can be restored, newest first. */
+    public List<Runs.Run> keptRuns() {
+        return KeptRuns.of(run);
+    }
+
+    /** The tables of the kept run with this number. */
+    public BackupSource chosen(long number) {
+        return new BackupSource(backup, shop, runs, keptBy(run, number), true);
+    }
+
+    private Runs.Run keptBy(Runs.Run last, long number) {
+        return KeptRuns.of(last).stream()
+                .filter(kept -> kept.number() == number)
+                .findAny()
+                .orElseThrow(() -> new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "run " + number + " is not one that " + backup.locationOf("")
+                                + " still keeps. `tidewater restore --list-runs` shows those"));
     }
 
     @Override
@@ -70,12 +95,17 @@ public final class BackupSource implements Source {
         return Futures.completed(restore.entry().source().equals(provenance()));
     }
 
-    /** A backup that finishes meanwhile deletes what only this one needed. */
+    /** A run that finishes meanwhile may delete what only this one needed. That fails the restore of a chosen run. */
     @Override
     public CompletableFuture<Optional<Source>> successor() {
-        return Index.lastFinished(backup, runs)
-                .thenApply(last -> last.filter(newest -> newest.number() > run.number())
-                        .map(newest -> new BackupSource(backup, shop, runs, newest)));
+        return Index.lastFinished(backup, runs).thenApply(last -> {
+            if (isChosen) {
+                last.ifPresent(newest -> keptBy(newest, run.number()));
+                return Optional.empty();
+            }
+            return last.filter(newest -> newest.number() > run.number())
+                    .map(newest -> new BackupSource(backup, shop, runs, newest, false));
+        });
     }
 
     @Override

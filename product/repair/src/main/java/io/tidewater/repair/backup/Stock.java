@@ -1,5 +1,8 @@
 package io.tidewater.repair.backup;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deletion can land long after its sender has died, so only what no later run will use is deleted. A run uses the
  * objects of the last complete backup, and those that later runs copied from the cluster and that its tables still name.
+ *
+ * <p>So the runs that name a copy follow each other without a gap, from the first that finished after it was stored. If that run
+ * does not name it, or the oldest run that is still kept does not, then none does. No other earlier run's index need be read.
  */
 final class Stock {
     private static final int SWEPT_AT_ONCE = 32;
@@ -44,6 +50,9 @@ final class Stock {
 
     /** By original key. */
     private final Map<String, Copy> usable = new HashMap<>();
+
+    /** The copies that the last backup has of dropped tables. A live table that used one would leave a gap in the runs that name it. */
+    private final Map<String, Copy> ofDroppedTables = new HashMap<>();
 
     /** Those of unfinished runs that this one has not used yet. */
     private final Set<Copy> leftovers = new LinkedHashSet<>();
@@ -102,12 +111,13 @@ final class Stock {
                 .each(
                         IntStream.range(0, parts).boxed().toList(),
                         number -> Index.read(backup, finished, number, shop)
-                                .thenAccept(part -> noteIndexed(number, part))
+                                .thenAccept(part -> noteIndexed(number, part, number >= finished.result().parts()))
                                 .exceptionally(this::noteDamaged));
     }
 
-    private synchronized void noteIndexed(int number, IndexPart part) {
-        part.copies().filter(listed::contains).forEach(copy -> usable.put(copy.original(), copy));
+    private synchronized void noteIndexed(int number, IndexPart part, boolean isOfDroppedTables) {
+        Map<String, Copy> known = isOfDroppedTables ? ofDroppedTables : usable;
+        part.copies().filter(listed::contains).forEach(copy -> known.put(copy.original(), copy));
         for (IndexPart.IndexedTable table : part.tables()) {
             formerTables.put(table.definition().id(), number);
             if (listed.containsAll(table.baseObjects())) {
@@ -124,13 +134,14 @@ final class Stock {
 
     private CompletableFuture<Void> sort(Optional<Runs.Run> last) {
         long finished = last.map(Runs.Run::number).orElse(0L);
+        long replaced = last.map(Stock::newestBefore).orElse(0L);
         var useless = new ArrayList<Copy>();
         synchronized (this) {
             boolean indexIsWhole = unreadableParts.isEmpty()
                     && last.filter(Index::lacksItsNotes).isEmpty();
             for (Copy copy : listed) {
                 if (copy.run() <= finished) {
-                    if (indexIsWhole && !indexed.contains(copy)) {
+                    if (indexIsWhole && copy.run() > replaced && !indexed.contains(copy)) {
                         useless.add(copy);
                     }
                 } else if (copy.original().startsWith(LoggedPacks.FOLDER)) {
@@ -143,7 +154,18 @@ final class Stock {
             useless.forEach(listed::remove);
             indexed.clear();
         }
-        return Futures.allOf(delete(useless), deleteIndexesBut(finished));
+        return Futures.allOf(delete(useless), deleteIndexesBut(last));
+    }
+
+    /** The number of the newest earlier run that this one keeps, or 0. */
+    private static long newestBefore(Runs.Run finished) {
+        List<RunResult.EarlierRun> earlier = finished.result().earlierRuns();
+        return earlier.isEmpty() ? 0 : earlier.getFirst().run();
+    }
+
+    /** To be called once every live table has been copied. */
+    synchronized void offerCopiesOfDroppedTables() {
+        ofDroppedTables.forEach(usable::putIfAbsent);
     }
 
     /** The copy of this object, if the backup has one. */
@@ -263,19 +285,51 @@ final class Stock {
         closed = true;
     }
 
-    /** Once this run has finished, deletes all that its backup does not need. */
-    CompletableFuture<Void> prune() {
-        List<Copy> spent;
+    /** Once this run has finished, deletes all that neither it nor an earlier run that it keeps needs. */
+    CompletableFuture<Void> prune(Runs.Run finished) {
+        List<Copy> unnamed;
         synchronized (this) {
-            spent = listed.stream().filter(copy -> !indexed.contains(copy)).toList();
+            unnamed = listed.stream().filter(copy -> !indexed.contains(copy)).toList();
         }
-        return deleteIndexesBut(run).thenCompose(_ -> delete(spent));
+        long replaced = newestBefore(finished);
+        return deleteIndexesBut(Optional.of(finished))
+                .thenCompose(_ -> delete(
+                        unnamed.stream().filter(copy -> copy.run() > replaced).toList()))
+                .thenCompose(_ -> replaced == 0
+                        ? Futures.done()
+                        : deleteUnlessNamedBy(KeptRuns.before(finished).getLast(), unnamed));
     }
 
-    private CompletableFuture<Void> deleteIndexesBut(long kept) {
+    /** Deletes those of the candidates that the oldest run could have named, and does not. If its index is damaged they wait for it to go. */
+    private CompletableFuture<Void> deleteUnlessNamedBy(Runs.Run oldest, List<Copy> candidates) {
+        Set<Copy> spent = ConcurrentHashMap.newKeySet();
+        candidates.stream().filter(copy -> copy.run() <= oldest.number()).forEach(spent::add);
+        if (spent.isEmpty()) {
+            return Futures.done();
+        }
+        return shop.batches()
+                .each(
+                        IntStream.range(0, oldest.result().parts()).boxed().toList(),
+                        number -> Index.read(backup, oldest, number, shop)
+                                .thenAccept(part -> part.copies().forEach(spent::remove))
+                                .exceptionally(failure -> {
+                                    var _ = Unreadable.from(failure);
+                                    spent.clear();
+                                    return null;
+                                }))
+                .thenCompose(_ -> delete(candidates.stream().filter(spent::contains).toList()));
+    }
+
+    /** Deletes what earlier runs stored under the index's folder, but for all of the last finished one's and the parts of those it keeps. */
+    private CompletableFuture<Void> deleteIndexesBut(Optional<Runs.Run> last) {
+        long finished = last.map(Runs.Run::number).orElse(0L);
+        Set<String> kept = last.stream()
+                .flatMap(each -> each.result().earlierRuns().stream())
+                .flatMap(earlier -> IntStream.range(0, earlier.parts()).mapToObj(part -> IndexPart.keyOf(earlier.run(), part)))
+                .collect(Collectors.toSet());
         return backup.list(IndexPart.FOLDER)
                 .thenCompose(keys -> backup.delete(keys.stream()
-                        .filter(key -> Keys.numberIn(key) < run && Keys.numberIn(key) != kept)
+                        .filter(key -> Keys.numberIn(key) < run && Keys.numberIn(key) != finished && !kept.contains(key))
                         .toList()));
     }
 

@@ -219,6 +219,7 @@ public final class Restore implements Source.Sink {
                 source.firstStates(),
                 cursors.ahead(),
                 null,
+                null,
                 null);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.run;
 
+import java.util.function.UnaryOperator;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -61,7 +62,7 @@ public final class Backups {
     /** Little enough that tables of several tablets are read in several cohorts, and transfers queue. */
     private static final List<Long> MEMORIES = List.of(4_000L, 4L << 30);
 
-    /** How long one run after another keeps dropped tables. A run fails if it lacks any object of one that it keeps. */
+    /** How long one run after another keeps earlier runs and dropped tables. A run fails if it lacks any object of such a table. */
     private static final List<Duration> KEEPING =
             List.of(Duration.ZERO, Duration.ofDays(7), Duration.ofDays(7), Duration.ofSeconds(10), Duration.ofDays(7));
 
@@ -119,6 +120,17 @@ public final class Backups {
     /** Restores the last backup, and checks it. */
     public CompletableFuture<Map<TableName, RestoreAuditor.Table>> restore() {
         return new Restoring(false).run(mortalHost("restore"));
+    }
+
+    /** Restores each run that the backup keeps, and checks it against the time at which it began. */
+    private void restoreEveryRun(Ending ending) {
+        Host host = mortalHost("list");
+        var store = new RetryingStore(vault.seenFrom(host), host);
+        var backup = (BackupSource) ending.await("a list of runs", BackupSource.open(store, workshopOn(host, store))).orElseThrow();
+        for (Runs.Run kept : backup.keptRuns()) {
+            world.coverage().count("restored a chosen run");
+            ending.await("a restore", new Restoring(false).run(mortalHost("restore"), last -> ((BackupSource) last).chosen(kept.number())));
+        }
     }
 
     private SimulatedStore newStore() {
@@ -186,7 +198,7 @@ public final class Backups {
         return backUp(host, Duration.ZERO);
     }
 
-    private CompletableFuture<Runs.Run> backUp(Host host, Duration keepDropped) {
+    public CompletableFuture<Runs.Run> backUp(Host host, Duration keep) {
         var store = new RetryingStore(cluster.store().seenFrom(host), host);
         Workshop shop = workshopOn(host, store);
         startsByTime.putIfAbsent(host.wallMillis(), now());
@@ -196,7 +208,7 @@ public final class Backups {
                                 clusterSource(store, shop),
                                 store,
                                 new RetryingStore(vault.seenFrom(host), host),
-                                new Backup.Policy(false, keepDropped),
+                                new Backup.Policy(false, keep),
                                 shop))
                 .thenApply(run -> {
                     newestFinishedMillis =
@@ -258,6 +270,10 @@ public final class Backups {
         }
 
         CompletableFuture<Map<TableName, RestoreAuditor.Table>> run(Host host) {
+            return run(host, UnaryOperator.identity());
+        }
+
+        CompletableFuture<Map<TableName, RestoreAuditor.Table>> run(Host host, UnaryOperator<Source> choice) {
             var store = new RetryingStore(target.seenFrom(host), host);
             Workshop shop = workshopOn(host, store);
             var to = new Destination(store, List.of(store));
@@ -265,7 +281,7 @@ public final class Backups {
                     ? Futures.completed(
                             clusterSource(new RetryingStore(cluster.store().seenFrom(host), host), shop))
                     : BackupSource.open(new RetryingStore(vault.seenFrom(host), host), shop)
-                            .thenApply(Optional::orElseThrow);
+                            .thenApply(found -> choice.apply(found.orElseThrow()));
             Start start = now();
             runs++;
             return watch("restore", source.thenCompose(from -> {
@@ -348,6 +364,7 @@ public final class Backups {
             ending.await("a restore", restore());
         }
         ending.await("a backup", backUp(mortalHost("backup"), Duration.ofDays(7)));
+        restoreEveryRun(ending);
         ending.await("a backup", backUp(mortalHost("backup")));
 
         var unread = new TreeSet<>(vault.objects().keySet());
