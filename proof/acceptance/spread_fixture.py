@@ -35,7 +35,8 @@ def rows_of(table: str, stage: int) -> list[dict[str, Any]]:
 
 
 def upload(folder: Path, cluster: FrailCluster) -> None:
-    for file in (each for each in folder.rglob("*") if each.is_file()):
+    """Leaves out the record of where nodes last reached the store, since each test's has another port."""
+    for file in (each for each in folder.rglob("*") if each.is_file() and each.parent.name != "endpoints"):
         cluster.proxy.ask_store(StoreRequest("PUT", f"{BUCKET}/{file.relative_to(folder)}", {}, file.read_bytes()))
 
 

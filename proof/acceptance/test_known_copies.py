@@ -1,40 +1,12 @@
-"""Copies of a cluster's buckets that nothing tells from the originals. The guarantees assume that none is started."""
+"""A new route to a bucket that nothing tells from a copy."""
 
 import subprocess
-from contextlib import suppress
-
-import tidewater
 
 from frail import FrailCluster
 from harness import PATIENCE_S
 from known import known, the_fault
-from repairs import TABLE, create, forget_written_positions, notes, stop_nodes
-from test_buckets import TWO, copy, fill
-
-
-@known("N2: to a client, the copy is the cluster restarted")
-def test_a_client_sends_no_rows_to_a_copy_at_the_originals_addresses(frail: FrailCluster, elsewhere: FrailCluster):
-    frail.start_nodes()
-    create(frail)
-    acknowledged = ["before"]
-    with suppress(tidewater.TidewaterError), tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
-        with client.stream(TABLE, "job") as stream:
-            stream.append([{"note": "before"}])
-            stream.flush()
-            stop_nodes(frail)
-            copy(frail, "frail/", "frail/", elsewhere)
-            frail.start_nodes("--endpoint", elsewhere.env["AWS_ENDPOINT_URL"])
-            stream.append([{"note": "during the drill"}])
-        acknowledged.append("during the drill")
-    stop_nodes(frail)
-    forget_written_positions(frail)
-
-    frail.start_nodes()
-
-    found = notes(frail)
-    assert "before" in found
-    with the_fault():
-        assert found == acknowledged
+from repairs import TABLE, stop_nodes
+from test_buckets import TWO, fill
 
 
 @known("N496: while no node runs, a current copy and another route to the original show the same bytes")

@@ -262,7 +262,7 @@ def test_an_old_damaged_swapped_or_foreign_disk_raises_no_alarm(frail: FrailClus
     assert "the store lacks" not in frail.log()
 
 
-def test_a_node_that_wrote_to_a_copy_does_not_start_on_the_original_and_leaves_that_sound(
+def test_a_copy_is_refused_unless_declared_and_a_node_that_wrote_to_it_does_not_start_on_the_original(
     frail: FrailCluster, elsewhere: FrailCluster
 ) -> None:
     del frail.urls[1]
@@ -270,7 +270,12 @@ def test_a_node_that_wrote_to_a_copy_does_not_start_on_the_original_and_leaves_t
     create(frail)
     stop_nodes(frail)
     copy_bucket(frail, "frail/", "frail/", elsewhere)
-    frail.start_nodes("--endpoint", elsewhere.env["AWS_ENDPOINT_URL"])
+    drill = ("--endpoint", elsewhere.env["AWS_ENDPOINT_URL"])
+    # An earlier move, left in the settings, says nothing of this endpoint.
+    frail.launch_nodes(*drill, f"--bucket-moved={frail.env['AWS_ENDPOINT_URL']}")
+    assert frail.nodes[0].wait(PATIENCE_S) == 1
+    assert f"start a node with --bucket-moved={drill[1]}" in frail.log()
+    frail.start_nodes(*drill, f"--bucket-moved={drill[1]}")
     Writer(frail).append("only in the copy")
     stop_nodes(frail)
 
@@ -299,7 +304,7 @@ def test_a_stopped_cluster_does_not_start_on_one_original_and_one_copy(
     assert frail.log().count("Listening at") == 1
     assert "s3://lake/second/ is a copy" in frail.log()
     assert "is a copy" in refusal(frail, "accept-loss", "--dry-run")
-    for flags in (["--bucket-moved=true"], []):
+    for flags in ([f"--bucket-moved={frail.env['TIDEWATER_ENDPOINT']}"], []):
         frail.start_nodes(*flags)
         assert frail.count(TABLE) == 1
         stop_nodes(frail)

@@ -131,6 +131,8 @@ class Cluster:
         port, store_port = free_port(), free_port()
         endpoint = f"http://{HOST}:{store_port}" if copy else self.endpoint
         place = [f"store={store}", f"endpoint={endpoint}", f"listen={HOST}:{port}"]
+        if copy:
+            place.append(f"bucket-moved={endpoint}")
         started = [self._launch_tidewater(f"impostor-{port}", self._build, self._node_arguments(node, place))]
         try:
             if copy:

@@ -106,12 +106,7 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
-            if (settings.get(Options.BUCKET_MOVED)) {
-                endpoints.recordMove();
-            } else {
-                endpoints.requireUnmixed();
-                endpoints.record();
-            }
+            endpoints.admit(settings.find(Options.BUCKET_MOVED).orElse(""));
             opened.push(endpoints.answerCalls());
             s3.keepWarm();
             return new Storage(

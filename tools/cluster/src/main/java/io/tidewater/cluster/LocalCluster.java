@@ -80,6 +80,9 @@ public final class LocalCluster implements AutoCloseable {
                     .pinTo(cores.take(options.nodeCores()))
                     .set("store", store())
                     .set("endpoint", endpoint);
+            if (options.nodeBuild() == null) {
+                node.trustItsEndpoint();
+            }
             if (credentials != null) {
                 credentials.nodeSettings().forEach(node::set);
             }

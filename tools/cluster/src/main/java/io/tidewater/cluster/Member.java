@@ -29,6 +29,7 @@ public final class Member {
     private final Map<String, String> environment;
     private final Map<String, String> settings = new TreeMap<>();
     private List<Integer> cpus = List.of();
+    private boolean trustsItsEndpoint;
     private @Nullable Process process;
 
     /** Asked for at the start. Once a process has gone, {@link Process#onExit} waits for whatever has its number by then. */
@@ -75,6 +76,11 @@ public final class Member {
         return this;
     }
 
+    /** Lets a node start at any endpoint. The cluster's directory holds its store, whose port may change from one run to the next. */
+    synchronized void trustItsEndpoint() {
+        trustsItsEndpoint = true;
+    }
+
     public synchronized String setting(String key) {
         return Objects.requireNonNull(settings.get(key), key);
     }
@@ -93,6 +99,9 @@ public final class Member {
         var arguments = new ArrayList<>(Cores.pinTo(cpus));
         arguments.addAll(command);
         settings.forEach((key, value) -> arguments.add(key + "=" + value));
+        if (trustsItsEndpoint && !settings.containsKey("bucket-moved")) {
+            arguments.add("bucket-moved=" + setting("endpoint"));
+        }
         var builder = new ProcessBuilder(arguments)
                 .directory(clusterDir.toFile())
                 .redirectErrorStream(true)

@@ -27,11 +27,11 @@ public final class Options {
             "",
             "The URL of a store other than AWS S3, addressed path-style; or one for each bucket."
                     + " Unset, AWS_ENDPOINT_URL applies.");
-    public static final Setting<Boolean> BUCKET_MOVED = add(
+    public static final Setting<String> BUCKET_MOVED = add(
             "bucket-moved",
-            Kind.BOOLEAN,
-            "false",
-            "Whether to start though only some buckets are at new endpoints, which is how a mix of originals and copies looks. Needed once.");
+            Kind.URL,
+            "",
+            "The endpoint to which the store has moved, or aws. Without it a node refuses a new endpoint, which may lead to a copy.");
 
     public static final Setting<HostAndPort> LISTEN = add(
             "listen",

@@ -15,13 +15,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells another route to a bucket from a replica, which shows all that the bucket holds, but passes no write back. A process
- * stores a call by the doubted route, and each running node that reads it repeats it in the other buckets.
+ * Tells another route to a bucket from a copy or a replica, which shows all that the bucket holds, but passes no write back. A process
+ * stores a call through the doubted route, and each running node that reads it repeats it in the other buckets, or in the only one.
  */
 final class Echo implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Echo.class);
     private static final Duration LISTENING_INTERVAL = Duration.ofSeconds(5);
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
+
+    /** Nodes with routes of their own usually start together, so a new node listens at the shorter interval for its first looks. */
+    private static final int EAGER_LOOKS = 20;
+
     private static final int LOOKS_PER_CALL = 6;
     private static final int CALLS = 7;
 
@@ -62,13 +66,13 @@ final class Echo implements AutoCloseable {
 
     private void listenTo(Numbered called) {
         byte[] answered = {};
-        while (!Thread.currentThread().isInterrupted()) {
+        for (long look = 0; !Thread.currentThread().isInterrupted(); look++) {
             try {
-                CopiedBucket.pause(LISTENING_INTERVAL);
+                CopiedBucket.pause(look < EAGER_LOOKS ? LOOK_INTERVAL : LISTENING_INTERVAL);
                 byte[] calls = called.bucket().get(callsIn(called)).orElse(answered);
                 if (!Arrays.equals(calls, answered)) {
                     buckets.stream()
-                            .filter(other -> !other.equals(called))
+                            .filter(other -> buckets.size() == 1 || !other.equals(called))
                             .forEach(other -> other.bucket().put(echoIn(other, called), calls));
                     answered = calls;
                 }

@@ -1,5 +1,6 @@
 package io.tidewater.core.control.buckets;
 
+import io.tidewater.api.error.TidewaterException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.time.Futures;
@@ -20,12 +21,15 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Where the buckets that a cluster began with are reached. A current copy of a bucket has the original's very bytes, so only
- * this tells a mix of the two: some buckets are where nodes have reached them before, and others are not. Another route
- * to the same bucket looks like that too, but running nodes read what is written by it. Methods block.
+ * Keeps nodes off a byte copy of a cluster's buckets. A copy has the original's very bytes, so only its endpoint tells it apart. Each
+ * bucket therefore records the endpoints at which nodes have reached the cluster. A node accepts others only on proof, which is that
+ * a running node reads what is written through them, or if its operator says that the store has moved there. Methods block.
  */
 public final class Endpoints {
     private static final int DIGITS = 8;
+
+    /** Stands for the store that is used when no endpoint is given. */
+    private static final String DEFAULT_STORE = "aws";
 
     /** How long a record's write waits for a bucket that may be down. */
     private static final Duration GRACE = Duration.ofMillis(500);
@@ -39,6 +43,9 @@ public final class Endpoints {
     private final List<BlockingBucket> buckets;
     private final List<String> hashes;
 
+    /** Each bucket's endpoint, as {@code bucket-moved} names it. */
+    private final List<String> places;
+
     public Endpoints(List<? extends Bucket> buckets, IntFunction<Optional<URI>> endpoints) {
         this.buckets = buckets.stream().map(BlockingBucket::new).toList();
         this.hashes = IntStream.range(0, buckets.size())
@@ -47,43 +54,115 @@ public final class Endpoints {
                 .map(place ->
                         UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString().substring(0, DIGITS))
                 .toList();
+        this.places = IntStream.range(0, buckets.size())
+                .mapToObj(number -> endpoints.apply(number).map(URI::toString).orElse(DEFAULT_STORE))
+                .toList();
     }
 
     public String name() {
         return String.join("-", hashes);
     }
 
-    /** It writes only an {@link Echo}'s call, and only by a new route that shows a running node. */
+    /**
+     * For a starting node: throws unless these endpoints lead to the cluster's own buckets, and records them if they do.
+     *
+     * @param movedTo where the operator says that the store has moved. It counts only for those endpoints, so it may be left set
+     */
+    public void admit(String movedTo) {
+        List<List<List<String>>> records = readRecords();
+        if (!areNamedBy(movedTo)) {
+            requireUnmixed(records);
+            requireKnownRoute(records);
+            record();
+        } else if (mixesIn(records).isEmpty()) {
+            record();
+        } else {
+            recordMove();
+        }
+    }
+
+    /** For a command, which may read a whole copy, but not some originals beside some copies. */
     public void requireUnmixed() {
-        if (buckets.size() == 1) {
-            return;
+        if (buckets.size() > 1) {
+            requireUnmixed(readRecords());
         }
-        // Each by itself, since a bucket that has been moved from keeps the records that it had.
-        var watched = new HashSet<Integer>();
-        ask(number -> buckets.get(number).firstKeys(folderIn(number)), PATIENCE)
-                .forEach(records -> requireUnmixedIn(records, watched));
     }
 
-    private void requireUnmixedIn(List<String> records, Set<Integer> watched) {
-        List<List<String>> known = records.stream()
-                .map(key -> List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
-                .filter(earlier -> earlier.size() == hashes.size())
+    private boolean areNamedBy(String movedTo) {
+        List<String> named = List.of(movedTo.split(",", -1));
+        return IntStream.range(0, places.size())
+                .allMatch(number -> trimmed(places.get(number)).equals(trimmed(named.get(Math.min(number, named.size() - 1)))));
+    }
+
+    private static String trimmed(String url) {
+        return url.strip().replaceFirst("/+$", "");
+    }
+
+    /** For each bucket that answers, the lists of hashes that it has recorded. */
+    private List<List<List<String>>> readRecords() {
+        return ask(number -> buckets.get(number).firstKeys(folderIn(number)), PATIENCE).stream()
+                .map(keys -> keys.stream()
+                        .map(key -> List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
+                        .filter(earlier -> earlier.size() == hashes.size())
+                        .toList())
                 .toList();
-        if (!known.contains(hashes)) {
-            known.forEach(earlier -> requireNoMixWith(earlier, watched));
-        }
     }
 
-    private void requireNoMixWith(List<String> earlier, Set<Integer> watched) {
-        List<CopiedBucket.Numbered> all = numbered();
-        List<CopiedBucket.Numbered> unmoved = all.stream()
+    /** The records that have some buckets where they are now, and others elsewhere. A bucket that has been moved from keeps its old records, so each bucket's count alone. */
+    private List<List<String>> mixesIn(List<List<List<String>>> records) {
+        return records.stream()
+                .filter(known -> !known.contains(hashes))
+                .flatMap(List::stream)
+                .filter(earlier -> !unmovedSince(earlier).isEmpty())
+                .toList();
+    }
+
+    private List<CopiedBucket.Numbered> unmovedSince(List<String> earlier) {
+        return numbered().stream()
                 .filter(bucket -> hashes.get(bucket.number()).equals(earlier.get(bucket.number())))
                 .toList();
-        if (!unmoved.isEmpty()) {
-            all.stream()
-                    .filter(bucket -> !unmoved.contains(bucket) && watched.add(bucket.number()))
-                    .forEach(moved -> requireInUse(unmoved.getFirst(), moved));
+    }
+
+    /** It writes only an {@link Echo}'s call, and only by a new route that shows a running node. */
+    private void requireUnmixed(List<List<List<String>>> records) {
+        var watched = new HashSet<Integer>();
+        for (List<String> earlier : mixesIn(records)) {
+            List<CopiedBucket.Numbered> unmoved = unmovedSince(earlier);
+            for (CopiedBucket.Numbered bucket : numbered()) {
+                if (!unmoved.contains(bucket)
+                        && watched.add(bucket.number())
+                        && !(CopiedBucket.seesNodeInBoth(unmoved.getFirst(), bucket, WATCH) && Echo.isHeard(unmoved.getFirst(), bucket))) {
+                    throw refusal(bucket, "another endpoint, beside other buckets that are still where they were. Give all the originals");
+                }
+            }
         }
+    }
+
+    /** Where every bucket is at a new endpoint, each must be heard from in the next. */
+    private void requireKnownRoute(List<List<List<String>>> records) {
+        List<List<String>> known = records.stream().flatMap(List::stream).toList();
+        if (known.isEmpty() || known.stream().anyMatch(earlier -> !unmovedSince(earlier).isEmpty())) {
+            return;
+        }
+        List<CopiedBucket.Numbered> all = numbered();
+        all.stream()
+                .map(bucket -> CompletableFuture.runAsync(
+                        () -> {
+                            if (!Echo.isHeard(all.get((bucket.number() + 1) % all.size()), bucket)) {
+                                throw refusal(bucket, "other endpoints, and its clients would take a copy for it. To run a copy, make one with `tidewater restore`");
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toList()
+                .forEach(Futures::await);
+    }
+
+    private TidewaterException refusal(CopiedBucket.Numbered doubted, String why) {
+        String here = places.stream().distinct().count() == 1 ? places.getFirst() : String.join(",", places);
+        return doubted.bucket()
+                .unfit("is a copy, or has moved: nodes have reached it at " + why
+                        + ". If this is another route to the original, try again while a node runs. If the store has moved here for good,"
+                        + " or no node can run, start a node with --bucket-moved=" + here);
     }
 
     private List<CopiedBucket.Numbered> numbered() {
@@ -94,30 +173,17 @@ public final class Endpoints {
 
     /** For a running node: lets others prove their routes, until the result is closed. */
     public AutoCloseable answerCalls() {
-        return new Echo(buckets.size() == 1 ? List.of() : numbered());
-    }
-
-    private static void requireInUse(CopiedBucket.Numbered unmoved, CopiedBucket.Numbered moved) {
-        if (!CopiedBucket.seesNodeInBoth(unmoved, moved, WATCH) || !Echo.isHeard(unmoved, moved)) {
-            throw moved.bucket()
-                    .unfit(
-                            "is a copy, or has moved: nodes have reached it at another endpoint, beside other buckets that are"
-                                    + " still where they were. Give all the originals, or copies of them all. If this is another"
-                                    + " route to the original, try again while a node runs. If the bucket has moved,"
-                                    + " start one node with --bucket-moved=true");
-        }
+        return new Echo(numbered());
     }
 
     /** From now on these endpoints belong together. */
-    public void record() {
-        if (buckets.size() > 1) {
-            var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]), GRACE);
-        }
+    private void record() {
+        var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]), GRACE);
     }
 
     /** From now on the former endpoints count as a mix. It needs every bucket, since one that missed this would vouch for them. */
-    public void recordMove() {
-        for (int number = 0; buckets.size() > 1 && number < buckets.size(); number++) {
+    private void recordMove() {
+        for (int number = 0; number < buckets.size(); number++) {
             BlockingBucket bucket = buckets.get(number);
             String own = folderIn(number) + name();
             bucket.putIfAbsent(own, new byte[0]);

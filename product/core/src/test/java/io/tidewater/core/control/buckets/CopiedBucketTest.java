@@ -1,5 +1,6 @@
 package io.tidewater.core.control.buckets;
 
+import io.tidewater.store.BlockingBucket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,19 +95,35 @@ class CopiedBucketTest {
 
     @Test
     void aMoveIsNotRecordedWithoutEveryBucket() {
+        new Endpoints(live, at("a", "a", "a")).admit("");
         var moved = new Endpoints(
                 List.of(before(live.get(0), () -> false), backups.get(1), live.get(2)), at("a", "b", "a"));
 
-        assertThatThrownBy(moved::recordMove).hasMessageContaining("cannot use the store s3://lake-0");
+        assertThatThrownBy(() -> moved.admit("http://a.invalid,http://b.invalid,http://a.invalid")).hasMessageContaining("cannot use the store s3://lake-0");
     }
 
     @Test
     void theLastBucketAloneShowsThatTheOthersHaveMoved() {
         var former = new Endpoints(live, at("a", "a", "a"));
-        former.record();
-        new Endpoints(List.of(backups.get(0), backups.get(1), live.get(2)), at("b", "b", "a")).recordMove();
+        former.admit("");
+        new Endpoints(List.of(backups.get(0), backups.get(1), live.get(2)), at("b", "b", "a")).admit("http://b.invalid,http://b.invalid,http://a.invalid");
 
         assertThatThrownBy(former::requireUnmixed).hasMessageContaining("is a copy, or has moved");
+    }
+
+    @Test
+    void aNewRouteIsTakenWhileANodeAnswersAndIsKnownAfterwards() throws Exception {
+        var usual = new Endpoints(live.subList(0, 1), at("a"));
+        usual.admit("");
+        var other = new Endpoints(live.subList(0, 1), at("b"));
+
+        try (var _ = usual.answerCalls()) {
+            other.admit("");
+        }
+
+        assertThat(new BlockingBucket(live.getFirst()).firstKeys("mirrors/0/endpoints/")).hasSize(2);
+        other.admit("");
+        usual.admit("");
     }
 
     private static IntFunction<Optional<URI>> at(String... hosts) {
