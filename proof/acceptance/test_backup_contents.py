@@ -3,7 +3,9 @@
 import json
 import shutil
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from uuid import uuid4
 
 import pytest
@@ -113,6 +115,47 @@ def test_a_backup_holds_a_jobs_input_that_was_made_while_it_ran(frail: FrailClus
 
     assert not restored.get("cursors_ahead")
     assert restored["rows"] == 2
+
+
+@pytest.mark.parametrize("length", [2, 13])
+def test_a_backup_holds_the_inputs_of_jobs_in_a_circle_that_never_rest(frail: FrailCluster, length: int) -> None:
+    tables = [f"circle.table{number}" for number in range(length)]
+    one_at_a_time, parts, stop = threading.Lock(), set[str](), threading.Event()
+
+    def run_each_job() -> None:
+        with one_at_a_time:
+            for source, output in zip(tables, [*tables[1:], tables[0]], strict=True):
+                with client.stream(output, "job") as out:
+                    out.append([{"note": str(uuid4())}], cursor=client.checkpoint(source).position)
+
+    def run_them_at_each_reading(request: StoreRequest) -> None:
+        # A slow upload is sent again. If each copy ran the jobs, they would queue until the backup gave up.
+        if request.method == "PUT" and "/vault/index/" in request.path and request.path not in parts:
+            parts.add(request.path)
+            run_each_job()
+
+    def keep_running() -> None:
+        while not stop.wait(0.01):
+            run_each_job()
+
+    frail.start_nodes(*NO_PACKS)
+    with connect(frail) as client, ThreadPoolExecutor() as pool:
+        for number, table in enumerate(tables):
+            client.create_table(table, {"note": "string"}, tablets=1 + number % 2 * 2)
+        run_each_job()
+        frail.proxy.mischief = run_them_at_each_reading
+        jobs = pool.submit(keep_running)
+        try:
+            backed_up = frail.json("backup", "--to", VAULT)
+        finally:
+            stop.set()
+        jobs.result()
+
+    restored = frail.json("restore", "--from", VAULT, "--store", NEW)
+
+    assert not restored.get("cursors_ahead")
+    assert restored["rows"] == backed_up["rows"] >= length
+    assert frail.json("verify", "--store", NEW)["sound"]
 
 
 def test_a_restore_from_a_running_cluster_reads_a_jobs_input_again(frail: FrailCluster) -> None:

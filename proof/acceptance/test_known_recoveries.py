@@ -1,47 +1,12 @@
 """Open faults in which a restore or a loss leaves two logs at odds with each other."""
 
 import re
-import threading
-from uuid import uuid4
 
-from frail import FrailCluster, StoreRequest
+from frail import FrailCluster
 from harness import wait_until
 from known import known, the_fault
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, forget_written_positions
 from test_accept_loss import AWAY
-from test_backup import NEW, VAULT, connect
-
-
-@known("X43: each table of a circle is read at another time")
-def test_a_backup_holds_the_inputs_of_busy_jobs_that_feed_each_other(frail: FrailCluster) -> None:
-    frail.start_nodes(*NO_PACKS)
-    create(frail)
-    create(frail, "--tablets", "2", table="job.output")
-
-    def run_both_jobs() -> None:
-        for source, output in ((TABLE, "job.output"), ("job.output", TABLE)):
-            with client.transaction(output, "job") as out:
-                out.append([{"note": str(uuid4())}])
-                out.commit(client.checkpoint(source).position)
-
-    def run_them_after_each_reading(request: StoreRequest) -> None:
-        if request.method == "PUT" and "/vault/index/" in request.path:
-            with one_at_a_time:
-                # A slow upload is sent again. If each copy ran the jobs, they would queue until the backup gave up.
-                if request.path not in parts:
-                    parts.add(request.path)
-                    run_both_jobs()
-
-    one_at_a_time, parts = threading.Lock(), set[str]()
-    with connect(frail) as client:
-        run_both_jobs()
-        frail.proxy.mischief = run_them_after_each_reading
-        frail.run("backup", "--to", VAULT)
-
-    restored = frail.json("restore", "--from", VAULT, "--store", NEW)
-
-    with the_fault():
-        assert not restored.get("cursors_ahead")
 
 
 @known("K143: a home stores no mark for a version")

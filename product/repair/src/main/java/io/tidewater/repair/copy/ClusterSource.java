@@ -1,5 +1,7 @@
 package io.tidewater.repair.copy;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Position;
@@ -41,8 +43,8 @@ import java.util.function.Function;
 public final class ClusterSource implements Source {
     private static final int MOST_TABLES_IN_A_COHORT = 5_000;
 
-    /** Each repairs one step of a chain of jobs. Jobs that feed each other in a circle could go on for ever. */
-    private static final int MOST_CATCH_UPS = 10;
+    /** One is enough, unless it finds jobs that the last did not know, or a log is trimmed or an object replaced under it. */
+    private static final int MOST_CATCH_UPS = 100;
 
     /** A table of several tablets, as far as the shards that were read so far show it. */
     private record Spread(int tablets, long loggedBytes) {
@@ -130,7 +132,8 @@ public final class ClusterSource implements Source {
         return eachShard(reader.roots(), shard -> copyShard(shard, sink)).thenCompose(_ -> {
             // Such a name has passed to or from a table of one tablet since the copying began.
             spread.keySet().removeAll(single.keySet());
-            return copyInCohorts(spread, sink);
+            return copyInCohorts(
+                    spread.entrySet().stream().map(table -> Map.of(table.getKey(), table.getValue())).toList(), Cohort::read, sink);
         });
     }
 
@@ -141,20 +144,36 @@ public final class ClusterSource implements Source {
 
     private CompletableFuture<Void> catchUp(
             Cursors cursors, Consumer<Set<TableName>> forget, Sink sink, Set<CursorAhead> tried, int rounds) {
-        if (rounds == 0) {
-            return Futures.done();
-        }
         List<CursorAhead> ahead = cursors.ahead();
-        return inputsOf(ahead.stream().filter(cursor -> !tried.contains(cursor)).toList())
-                .thenCompose(inputs -> {
-                    if (inputs.isEmpty()) {
-                        return Futures.done();
-                    }
-                    cursors.forget(inputs.keySet());
-                    forget.accept(inputs.keySet());
-                    return copyInCohorts(inputs, sink)
-                            .thenCompose(_ -> catchUp(cursors, forget, sink, Set.copyOf(ahead), rounds - 1));
-                });
+        List<CursorAhead> untried = ahead.stream().filter(cursor -> !tried.contains(cursor)).toList();
+        if (rounds == 0) {
+            return untried.stream()
+                    .filter(cursors::mayBeReached)
+                    .findFirst()
+                    .map(cursor -> Futures.<Void>failed(new TidewaterException(
+                            ErrorCode.UNAVAILABLE,
+                            "the jobs that read " + cursor.input() + " move on faster than their tables can be read from here. Run this nearer the store")))
+                    .orElseGet(Futures::done);
+        }
+        return inputsOf(untried).thenCompose(inputs -> {
+            if (inputs.isEmpty()) {
+                return Futures.done();
+            }
+            var groups = new ArrayList<Map<TableName, Spread>>();
+            var all = new TreeSet<TableName>();
+            for (Set<TableName> group : cursors.withTheirInputs(inputs.keySet())) {
+                groups.add(group.stream().collect(Collectors.toMap(table -> table, table -> inputs.getOrDefault(table, spreadOf(table)))));
+                all.addAll(group);
+            }
+            cursors.forget(all);
+            forget.accept(all);
+            return copyInCohorts(groups, Cohort::readForJobs, sink)
+                    .thenCompose(_ -> catchUp(cursors, forget, sink, Set.copyOf(ahead), rounds - 1));
+        });
+    }
+
+    private Spread spreadOf(TableName table) {
+        return spread.getOrDefault(table, new Spread(1, single.getOrDefault(table, 0L)));
     }
 
     /** An input that the sink lacks may have been made since its shard was read, and only the logs can name it. */
@@ -166,7 +185,7 @@ public final class ClusterSource implements Source {
             if (input == null) {
                 Position.allIn(cursor.cursor()).forEach(position -> unknown.add(position.timeline()));
             } else {
-                inputs.put(input, spread.getOrDefault(input, new Spread(1, single.getOrDefault(input, 0L))));
+                inputs.put(input, spreadOf(input));
             }
         }
         if (unknown.isEmpty()) {
@@ -191,9 +210,11 @@ public final class ClusterSource implements Source {
                 .thenApply(_ -> inputs);
     }
 
-    private CompletableFuture<Void> copyInCohorts(Map<TableName, Spread> tables, Sink sink) {
+    /** The tables of one group are read together. */
+    private CompletableFuture<Void> copyInCohorts(
+            List<Map<TableName, Spread>> groups, Function<Cohort, CompletableFuture<List<TableImage>>> reading, Sink sink) {
         return shop.batches()
-                .each(cohorts(tables), cohort -> copyCohort(cohort, sink))
+                .each(cohorts(groups), cohort -> copyCohort(cohort, reading, sink))
                 .thenRun(() -> {});
     }
 
@@ -247,25 +268,25 @@ public final class ClusterSource implements Source {
         state.packReferences().packs().forEach(pack -> sizes.put(pack.key(), pack.sizeBytes()));
     }
 
-    private List<Map<TableName, Integer>> cohorts(Map<TableName, Spread> tables) {
+    private List<Map<TableName, Integer>> cohorts(List<Map<TableName, Spread>> groups) {
         var cohorts = new ArrayList<Map<TableName, Integer>>();
         long bytes = 0;
-        for (var table : tables.entrySet()) {
-            bytes += table.getValue().loggedBytes;
-            if (cohorts.isEmpty()
-                    || bytes > shop.cohortBytes()
-                    || cohorts.getLast().size() == MOST_TABLES_IN_A_COHORT) {
+        for (Map<TableName, Spread> group : groups) {
+            long own = group.values().stream().mapToLong(Spread::loggedBytes).sum();
+            bytes += own;
+            if (cohorts.isEmpty() || bytes > shop.cohortBytes() || cohorts.getLast().size() >= MOST_TABLES_IN_A_COHORT) {
                 cohorts.add(new TreeMap<>());
-                bytes = table.getValue().loggedBytes;
+                bytes = own;
             }
-            cohorts.getLast().put(table.getKey(), table.getValue().tablets);
+            group.forEach((table, size) -> cohorts.getLast().put(table, size.tablets));
         }
         return cohorts;
     }
 
-    private CompletableFuture<Void> copyCohort(Map<TableName, Integer> tables, Sink sink) {
+    private CompletableFuture<Void> copyCohort(
+            Map<TableName, Integer> tables, Function<Cohort, CompletableFuture<List<TableImage>>> reading, Sink sink) {
         return Futures.done()
-                .thenComposeAsync(_ -> new Cohort(reader, shop, tables, packSizes, sink::lose).read(), shop.loop())
+                .thenComposeAsync(_ -> reading.apply(new Cohort(reader, shop, tables, packSizes, sink::lose)), shop.loop())
                 .thenCompose(images -> copy(images, sink));
     }
 
@@ -274,7 +295,7 @@ public final class ClusterSource implements Source {
         return LoggedPacks.of(images, shop)
                 .thenCombine(AddedBucket.learnAll(store), (packed, _) -> new Reading(packed, again))
                 .thenCompose(sink::copy)
-                .thenCompose(_ -> again.isEmpty() ? Futures.done() : copyCohort(again, sink));
+                .thenCompose(_ -> again.isEmpty() ? Futures.done() : copyCohort(again, Cohort::read, sink));
     }
 
     /** Tables as they were at one reading, whose logged rows are in packs that exist only in memory. */

@@ -1,5 +1,9 @@
 package io.tidewater.repair.copy;
 
+import io.tidewater.core.format.backup.CursorAhead;
+import io.tidewater.api.table.Position;
+import java.util.Optional;
+import java.util.LinkedHashMap;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
@@ -46,9 +50,15 @@ final class Cohort {
 
     private static final int LOADS_AT_ONCE = 4;
 
-    /** A tablet as it was at one reading. */
-    private record Seen(
-            TableDefinition definition, @Nullable Home home, TabletImage image, boolean logIsShort) {}
+    /**
+     * A tablet as it was at one position of its shard's log.
+     *
+     * @param logPosition carries on through a split
+     */
+    record Seen(TableDefinition definition, @Nullable Home home, TabletImage image, long logPosition, boolean logIsShort) {}
+
+    /** A table, and the states of its home and of its other tablets that it was put together from. */
+    private record Fitted(TableImage image, Seen home, Map<TabletRef, Seen> others) {}
 
     /** A tablet that does not fit its home. Passing changes explain that once, but never twice with the same home. */
     private record Misfit(TabletRef tablet, String kind, long atHome) {}
@@ -69,8 +79,11 @@ final class Cohort {
     private final Map<TabletRef, Map<Long, Merge>> merges = new ConcurrentHashMap<>();
 
     private final Set<Misfit> misfits = new HashSet<>();
-    private final List<TableImage> images = new ArrayList<>();
+    private final Map<TableName, Fitted> fitted = new LinkedHashMap<>();
     private final Map<String, Integer> packSizes;
+
+    /** Present only for {@link #readForJobs}. */
+    private volatile @Nullable TabletHistory history;
 
     /** @param packSizes is told of each pack that the images name */
     Cohort(
@@ -90,16 +103,72 @@ final class Cohort {
 
     /** The tables that still exist. */
     CompletableFuture<List<TableImage>> read() {
-        return readLogs().thenCompose(first -> {
+        return readLogs(pending).thenCompose(first -> {
             // A seal comes well before its version, so logs that were read together mostly fit.
             // No generation shows a tablet that was read before a restore gave it its offsets.
             if (first.values().stream().noneMatch(seen -> RestoringTransaction.isAmong(seen.image.transactions()))) {
                 settle(first, first, _ -> false);
             }
             return pending.isEmpty()
-                    ? Futures.completed(images)
-                    : readLogs().thenCompose(homes -> readRest(homes, true));
+                    ? Futures.completed(images())
+                    : readLogs(pending).thenCompose(homes -> readRest(homes, true));
         });
+    }
+
+    /**
+     * The same for tables that feed each other through jobs, so that no job's cursor is ahead of its input among them.
+     *
+     * <p>Reading an input again to its present end would find newer cursors in it, and busy jobs in a circle would never settle. So
+     * the logs are read once more, and each input is taken only to the first state that some cursor needs. That state was logged
+     * before the cursor was, and so were all the cursors in it. Hence all that is needed happened before the first reading ended.
+     * If a trim has hidden such a state, a cursor stays ahead, and the caller tries again.
+     */
+    CompletableFuture<List<TableImage>> readForJobs() {
+        var passed = new TabletHistory();
+        history = passed;
+        return read().thenCompose(found -> {
+            if (cursorsAhead().isEmpty()) {
+                return Futures.completed(found);
+            }
+            var tablets = new HashMap<TableName, Integer>();
+            found.forEach(table -> tablets.put(table.name(), table.tablets().size()));
+            return readLogs(tablets).thenApply(_ -> {
+                for (boolean moved = true; moved; ) {
+                    moved = false;
+                    for (CursorAhead cursor : cursorsAhead()) {
+                        moved |= advanceInputOf(cursor, passed);
+                    }
+                }
+                return images();
+            });
+        });
+    }
+
+    private List<TableImage> images() {
+        return fitted.values().stream().map(Fitted::image).toList();
+    }
+
+    /** Those whose input is one of these tables. */
+    private List<CursorAhead> cursorsAhead() {
+        var cursors = new Cursors();
+        images().forEach(cursors::addAsRestored);
+        return cursors.ahead().stream().filter(cursor -> cursor.input() != null).toList();
+    }
+
+    /** Returns whether it has put a later state of the input in place of the one that it had. */
+    private boolean advanceInputOf(CursorAhead cursor, TabletHistory passed) {
+        Fitted input = Objects.requireNonNull(fitted.get(cursor.input()));
+        Optional<Seen> home = passed.firstReaching(input.home, Position.allIn(cursor.cursor()).getFirst())
+                .filter(later -> later.logPosition > input.home.logPosition);
+        if (home.isEmpty()) {
+            return false;
+        }
+        var others = new HashMap<TabletRef, Seen>();
+        for (int index = 1; index < home.get().definition.tablets(); index++) {
+            TabletRef place = placeOf(input.image.name(), index);
+            passed.firstBeside(home.get(), index, input.others.get(place)).ifPresent(seen -> others.put(place, seen));
+        }
+        return isRead(home.get(), others, _ -> false);
     }
 
     /**
@@ -107,16 +176,16 @@ final class Cohort {
      * its misfits, since a second sight of one proves nothing unless its home was read after the first.
      */
     private CompletableFuture<List<TableImage>> readRest(Map<TabletRef, Seen> homes, boolean countsMisfits) {
-        return readLogs().thenCompose(others -> {
+        return readLogs(pending).thenCompose(others -> {
             settle(homes, others, found -> countsMisfits && isLasting(found));
-            return pending.isEmpty() ? Futures.completed(images) : readRest(others, !countsMisfits);
+            return pending.isEmpty() ? Futures.completed(images()) : readRest(others, !countsMisfits);
         });
     }
 
-    /** The pending tables' tablets, by table and index, each as of some moment after this call. */
-    private CompletableFuture<Map<TabletRef, Seen>> readLogs() {
+    /** These tables' tablets, by table and index, each as of some moment after this call. */
+    private CompletableFuture<Map<TabletRef, Seen>> readLogs(Map<TableName, Integer> tables) {
         var positions = new TreeSet<Long>();
-        pending.forEach((table, tablets) ->
+        tables.forEach((table, tablets) ->
                 IntStream.range(0, tablets).forEach(index -> positions.add(HashSpace.positionOf(table, index))));
         var seen = new HashMap<TabletRef, Seen>();
         var following = new ArrayList<CompletableFuture<Void>>();
@@ -178,22 +247,35 @@ final class Cohort {
                 tablet.generations().merges().forEach(merge -> known.put(merge.to(), merge));
             }
         }
+        TabletHistory passed = history;
+        if (passed != null) {
+            boolean keptAny = false;
+            for (Tablet tablet : state.tablets()) {
+                keptAny |= passed.offer(tablet, () -> seenIn(state, tablet));
+            }
+            if (keptAny) {
+                ClusterSource.notePacks(state, packSizes);
+            }
+        }
     }
 
     private void note(ShardState state, Map<TabletRef, Seen> seen) {
         ClusterSource.notePacks(state, packSizes);
         for (Tablet tablet : state.tablets()) {
-            seen.put(
-                    placeOf(tablet.ref().table(), tablet.index()),
-                    new Seen(
-                            tablet.definition(),
-                            tablet.isHome() ? tablet.home() : null,
-                            TabletImage.of(tablet),
-                            reader.foundShort(state.shard())));
+            seen.put(placeOf(tablet.ref().table(), tablet.index()), seenIn(state, tablet));
         }
     }
 
-    private static TabletRef placeOf(TableName table, int index) {
+    private Seen seenIn(ShardState state, Tablet tablet) {
+        return new Seen(
+                tablet.definition(),
+                tablet.isHome() ? tablet.home() : null,
+                TabletImage.of(tablet),
+                state.position(),
+                reader.foundShort(state.shard()));
+    }
+
+    static TabletRef placeOf(TableName table, int index) {
         return new TabletRef(table, null, index);
     }
 
@@ -270,22 +352,23 @@ final class Cohort {
                                 || lacksTheEndOfItsRestore
                                 || seen.definition.schemaId() > first.definition.schemaId()));
             }
-            TabletImage fitted = image.fittedTo(published, table.tablets());
-            if (fitted.flaws().size() > image.flaws().size()) {
+            TabletImage beside = image.fittedTo(published, table.tablets());
+            if (beside.flaws().size() > image.flaws().size()) {
                 found.add(new Misfit(ref, "other generations", published));
             }
-            tablets.add(fitted);
+            tablets.add(beside);
         }
         if (!found.isEmpty() && !lasting.test(found)) {
             return false;
         }
         var image = new TableImage(table, home.base(), tablets);
         // A restore that is only under way is no damage, and must not fail a backup.
-        images.add(
+        TableImage trusted =
                 remnants.stream().anyMatch(TornRestore.Remnant::harmed)
                         ? image.despite(new TornRestore(
                                 first.definition, image.hasBase(), first.image.transactions(), remnants))
-                        : image);
+                        : image;
+        fitted.put(table.name(), new Fitted(trusted, first, others));
         return true;
     }
 

@@ -1,5 +1,8 @@
 package io.tidewater.repair.copy;
 
+import java.util.TreeSet;
+import java.util.ArrayDeque;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableName;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Cursors {
     private record Saved(TableName table, String kind, String name, Position position) {}
 
-    private record Kept(TableName table, Timeline.Span span, Position restored) {}
+    /** @param isLast whether the table was still adding rows on this timeline */
+    private record Kept(TableName table, Timeline.Span span, Position restored, boolean isLast) {}
 
     private final List<Saved> cursors = new ArrayList<>();
     private final Map<Long, Kept> timelines = new HashMap<>();
@@ -55,7 +59,8 @@ public final class Cursors {
         Timeline.Span own = null;
         for (Timeline.Span span : base.numbered(1).ended().reversed()) {
             own = span.offset() > 0 ? span : own;
-            timelines.put(span.id(), new Kept(table, span, (own == null ? span : own).last()));
+            boolean isLast = !base.timeline().ended().isEmpty() && span.id() == base.timeline().ended().getLast().id();
+            timelines.put(span.id(), new Kept(table, span, (own == null ? span : own).last(), isLast));
         }
     }
 
@@ -68,6 +73,54 @@ public final class Cursors {
         if (cursor != null) {
             Position.allIn(cursor).forEach(position -> cursors.add(new Saved(table, kind, name, position)));
         }
+    }
+
+    /** Whether a restore of this base table would have the rows up to that position. */
+    static boolean reaches(TableDefinition table, BaseTable base, Position position) {
+        return base.on(base.timeline().restoredFrom(table)).numbered(1).ended().stream().anyMatch(span -> span.holds(position));
+    }
+
+    /** Whether a later state of the cursor's input may reach it. None can if a restore or a loss has ended that timeline. */
+    synchronized boolean mayBeReached(CursorAhead cursor) {
+        Kept kept = timelines.get(Position.allIn(cursor.cursor()).getFirst().timeline());
+        return kept != null && kept.isLast;
+    }
+
+    /** These tables and all that feed them through jobs, in groups such that no job leads from one group to another. */
+    synchronized List<Set<TableName>> withTheirInputs(Set<TableName> tables) {
+        var inputs = new HashMap<TableName, Set<TableName>>();
+        for (Saved saved : cursors) {
+            Kept kept = timelines.get(saved.position.timeline());
+            if (kept != null) {
+                inputs.computeIfAbsent(saved.table, _ -> new TreeSet<>()).add(kept.table);
+            }
+        }
+        Set<TableName> all = reachable(tables, inputs);
+        var neighbours = new HashMap<TableName, Set<TableName>>();
+        for (TableName output : all) {
+            for (TableName input : inputs.getOrDefault(output, Set.of())) {
+                neighbours.computeIfAbsent(output, _ -> new TreeSet<>()).add(input);
+                neighbours.computeIfAbsent(input, _ -> new TreeSet<>()).add(output);
+            }
+        }
+        var groups = new ArrayList<Set<TableName>>();
+        while (!all.isEmpty()) {
+            groups.add(reachable(Set.of(all.iterator().next()), neighbours));
+            groups.getLast().forEach(all::remove);
+        }
+        return groups;
+    }
+
+    private static Set<TableName> reachable(Set<TableName> from, Map<TableName, Set<TableName>> edges) {
+        var found = new TreeSet<>(from);
+        for (var next = new ArrayDeque<>(from); !next.isEmpty(); ) {
+            for (TableName table : edges.getOrDefault(next.remove(), Set.of())) {
+                if (found.add(table)) {
+                    next.add(table);
+                }
+            }
+        }
+        return found;
     }
 
     /** Once every table has been added. */
