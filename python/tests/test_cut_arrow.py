@@ -56,7 +56,7 @@ def test_a_files_columns_may_be_read_in_unequal_chunks(monkeypatch: pytest.Monke
     monkeypatch.setattr(_parquet, "open_file", lambda _: SimpleNamespace(read=lambda **_: rows, metadata=None))
     monkeypatch.setattr(_parquet, "chunks_of", lambda _: [])
 
-    assert pa.Table.from_batches(_parquet.decode(b"", wanted, schema)).to_pylist() == rows.to_pylist()
+    assert pa.Table.from_batches(_parquet.decode(b"", wanted, schema, from_store=False)).to_pylist() == rows.to_pylist()
 
 
 def test_a_body_that_came_out_empty_replaces_no_rows(tw: Client, cluster: Cluster) -> None:

@@ -186,10 +186,13 @@ def test_a_handlers_timeout_is_not_taken_for_a_damaged_file(receipt: Receipt, mo
 
 
 @each_reader
+@pytest.mark.parametrize("counted", [True, False], ids=["today's footer", "a footer of 0.3"])
 def test_a_few_indexes_are_not_read_as_plain_values(
-    tw: Client, monkeypatch: pytest.MonkeyPatch, read: Callable[[Receipt], pa.Table]
+    tw: Client, monkeypatch: pytest.MonkeyPatch, read: Callable[[Receipt], pa.Table], counted: bool
 ) -> None:
     """The last page's two indexes are just as long as its values would be."""
+    if not counted:
+        monkeypatch.setattr("tidewater._read._pages._INDEXED_PAGES", b"absent")
     count = 2**16 + 2
     values = pa.array([n % 64 for n in range(count)], pa.float32())
     rows = pa.table({"v": values, "padding": [Random(n).randbytes(20) for n in range(count)]})

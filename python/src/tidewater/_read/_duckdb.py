@@ -124,9 +124,14 @@ class _File:
 
     def _load(self, chunks: list[Chunk]) -> None:
         start, size = chunks[0].start, chunks[-1].stop - chunks[0].start
-        data = self._fetch(start, size) or memoryview(self._disk.read(self._start + start, size))
-        if not all(chunk.is_sound(data[chunk.start - start : chunk.stop - start], checksums=True) for chunk in chunks):
+        fetched = self._fetch(start, size)
+        data = fetched or memoryview(self._disk.read(self._start + start, size))
+        pages = [(chunk, data[chunk.start - start : chunk.stop - start]) for chunk in chunks]
+        if not all(chunk.is_sound(own, checksums=True) for chunk, own in pages):
             raise TidewaterError(ErrorCode.CORRUPT, "a page of the table fails its checksum: run `tidewater verify`")
+        if fetched and any(chunk.has_two_readings(own) for chunk, own in pages):
+            self._remote = self._again("node")
+            self._load(chunks)
 
     def _fetch(self, start: int, size: int) -> memoryview | None:
         """Nothing if the whole file is on the disk. A URL may have expired, so a new one is tried before the node."""

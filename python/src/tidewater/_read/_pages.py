@@ -9,6 +9,8 @@ import pyarrow as pa
 _STOP, _INT32, _STRUCT = 0, 5, 12
 _DATA_PAGE, _DICTIONARY_PAGE = 0, 2
 _PLAIN, _RLE, _RLE_DICTIONARY = 0, 3, 8
+_INDEXED_PAGES = b"tidewater.indexed-pages"
+_WIDTHS = {"INT32": 4, "FLOAT": 4, "INT64": 8, "DOUBLE": 8, "BYTE_ARRAY": 0}
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,8 @@ class Chunk:
     levels: int
     # How many pages hold indexes. A chunk of one page does not say, and nor does any of 0.3 and before.
     indexed_pages: int | None
+    # The bytes of each plain value, or 0 if each has its own length.
+    width: int
 
     def is_sound(self, pages: memoryview, *, checksums: bool) -> bool:
         """With a dictionary, one or more pages of indexes come before any plain ones."""
@@ -45,18 +49,54 @@ class Chunk:
                 return False
             if self.indexed_pages is not None:
                 return len(indexed) == self.indexed_pages
-            return len(indexed) < 2 or self._is_one_run(*indexed[-1])
+            return len(indexed) < 2 or _run_that_fills(self._values_in(*indexed[-1])) is not None
         except (IndexError, ValueError):
             return False
 
-    def _is_one_run(self, stored: memoryview, size: int) -> bool:
-        """Tidewater writes a page's indexes as a single run, which fills the page."""
+    def has_two_readings(self, pages: memoryview) -> bool:
+        """Whether a page of this sound chunk is valid both as indexes and as plain values, and the footer does not say.
+
+        Only the checksum of the whole file then vouches for its header, and only a node checks that.
+        """
+        if self.indexed_pages is not None or not self.has_dictionary:
+            return False
+        at = indexed = 0
+        data_pages = []
+        while at < len(pages):
+            (kind, size, length, _, _, encoding, *_), at = _header(pages, at)
+            if kind == _DATA_PAGE:
+                data_pages.append((pages[at : at + length], size))
+                indexed += encoding == _RLE_DICTIONARY
+            at += length
+        # The first page always holds indexes, so only the last of those and the plain one after it are in doubt.
+        return any(self._fits_both(self._values_in(*page)) for page in data_pages[max(1, indexed - 1) : indexed + 1])
+
+    def _fits_both(self, values: memoryview) -> bool:
+        counts = _run_that_fills(values)
+        if counts is None:
+            return False
+        if self.width:
+            return len(values) % self.width == 0 and len(values) // self.width in counts
+        return int.from_bytes(values[:4], "little") <= len(values) - 4
+
+    def _values_in(self, stored: memoryview, size: int) -> memoryview:
         body, at = memoryview(pa.decompress(stored, size, "zstd")).cast("B"), 0
         for _ in range(self.levels):
             at += 4 + int.from_bytes(body[at : at + 4], "little")
-        bits = body[at]
-        run, at = _varint(body, at + 1)
-        return len(body) - at == ((run >> 1) * bits if run & 1 else (bits + 7) // 8)
+        return body[at:]
+
+
+def _run_that_fills(values: memoryview) -> range | None:
+    """How many indexes these bytes may hold, if they are a single run. Tidewater writes a page's indexes as one."""
+    try:
+        bits = values[0]
+        header, at = _varint(values, 1)
+    except IndexError:
+        return None
+    length = header >> 1
+    if header & 1:
+        return range(8 * length - 7, 8 * length + 1) if len(values) - at == length * bits else None
+    return range(length, length + 1) if len(values) - at == (bits + 7) // 8 else None
 
 
 def chunks_of(footer: Any) -> list[Chunk]:
@@ -67,9 +107,10 @@ def chunks_of(footer: Any) -> list[Chunk]:
             start = column.dictionary_page_offset or column.data_page_offset
             stop = start + column.total_compressed_size
             levels = bool(leaf.max_repetition_level) + bool(leaf.max_definition_level)
-            count = (column.metadata or {}).get(b"tidewater.indexed-pages")
+            count = (column.metadata or {}).get(_INDEXED_PAGES)
             indexed = None if count is None else int(count)
-            chunks.append(Chunk(start, stop, column.num_values, column.has_dictionary_page, levels, indexed))
+            width = _WIDTHS.get(leaf.physical_type, leaf.length)
+            chunks.append(Chunk(start, stop, column.num_values, column.has_dictionary_page, levels, indexed, width))
     return chunks
 
 

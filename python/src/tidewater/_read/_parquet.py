@@ -47,10 +47,13 @@ def open_file(file: Any) -> Any:
     return pq.ParquetFile(pa.BufferReader(file), pre_buffer=False, page_checksum_verification=True)
 
 
-def decode(file: Any, columns: Sequence[Wanted], schema: pa.Schema) -> list[pa.RecordBatch]:
+def decode(file: Any, columns: Sequence[Wanted], schema: pa.Schema, *, from_store: bool) -> list[pa.RecordBatch]:
     opened, data = open_file(file), memoryview(file).cast("B")
-    if not all(chunk.is_sound(data[chunk.start : chunk.stop], checksums=False) for chunk in chunks_of(opened.metadata)):
-        raise pa.ArrowInvalid("a page's header disagrees with the footer")
+    for chunk in chunks_of(opened.metadata):
+        if not chunk.is_sound(pages := data[chunk.start : chunk.stop], checksums=False):
+            raise pa.ArrowInvalid("a page's header disagrees with the footer")
+        if from_store and chunk.has_two_readings(pages):
+            raise pa.ArrowInvalid("only a node can check this file's pages")
     stored = opened.read(use_threads=len(file) > _THREADED_BYTES)
     fields = list(stored.schema)
     return [

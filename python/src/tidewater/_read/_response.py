@@ -171,7 +171,8 @@ class Response:
             self._await(fetch.done)
         schema, part = self._frames.schema, fetch.part
         try:
-            rows = pa.Table.from_batches(_parquet.decode(fetch.file, self._frames.columns, schema), schema)
+            batches = _parquet.decode(fetch.file, self._frames.columns, schema, from_store=part.url is not None)
+            rows = pa.Table.from_batches(batches, schema)
         except (pa.ArrowException, OSError) as undecodable:
             # Arrow raises only plain ones, so a TimeoutError is a signal handler's.
             if isinstance(undecodable, OSError) and type(undecodable) is not OSError:

@@ -1,5 +1,15 @@
 package io.tidewater.lake;
 
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DataFile;
+import java.util.function.Supplier;
+import io.tidewater.lake.scan.OpenFile;
+import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.schema.Schema;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,13 +68,41 @@ class PageHeadersTest {
         assertRefusedOrRight("float", PAGE_ROWS + 2, row -> (float) (row % 64), INDEXED, PLAIN);
     }
 
+    /** Both readings of that page are valid, so the file is read whole, and its checksum decides. */
     @Test
-    @ExpectedToFail(
-            value = "N206: a file of 0.3 does not count its pages of indexes",
-            withExceptions = AssertionFailedError.class)
     void norAreTheyInAFileOfAnEarlierRelease() {
-        assertRefusedOrRight(
-                "float", PAGE_ROWS + 2, row -> (float) (row % 64), INDEXED, PLAIN, PageHeadersTest::withoutTheCount);
+        var table = new TestTable("v float, padding binary");
+        var random = new Random(1);
+        RowBatch rows = Rows.of(table.schema(), PAGE_ROWS + 2, row -> {
+            byte[] padding = new byte[20];
+            random.nextBytes(padding);
+            return List.of((float) (row % 64), padding);
+        });
+        byte[] sound = withoutTheCount(table.store.objects.get(table.encode(rows).getFirst().key()));
+        String key = CheckedKeys.name("old", ".parquet", sound).key();
+        Schema values = table.schema().select(List.of("v"));
+        Supplier<RowBatch> read = () -> {
+            var store = new LakeStore(table.store);
+            DataFile listed = DataFiles.builder(PartitionSpec.unpartitioned())
+                    .withPath(store.locationOf(key))
+                    .withFileSizeInBytes(sound.length)
+                    .withRecordCount(rows.rowCount())
+                    .build();
+            OpenFile file = Futures.await(OpenFile.withFooter(store, listed));
+            assertThat(file.tail().length).isLessThan(sound.length);
+            var batches = new ArrayList<RowBatch>();
+            Futures.await(file.fetch(file.parseFooter().rowGroups(values).next(), Runnable::run)).get().forEachRemaining(batches::add);
+            return RowBatch.concat(batches);
+        };
+
+        table.store.objects.put(key, sound);
+        assertThat(BatchCodec.encode(read.get())).isEqualTo(BatchCodec.encode(rows.project(values)));
+
+        String twoValues = "\25\4";
+        assertThat(new String(sound, ISO_8859_1)).contains(twoValues + INDEXED);
+        table.store.objects.put(
+                key, new String(sound, ISO_8859_1).replace(twoValues + INDEXED, twoValues + PLAIN).getBytes(ISO_8859_1));
+        assertThatThrownBy(read::get).hasMessageContaining("is damaged");
     }
 
     private static byte[] withoutTheCount(byte[] file) {
@@ -93,16 +131,10 @@ class PageHeadersTest {
 
     private static void assertRefusedOrRight(
             String type, int count, IntFunction<Object> value, String from, String to) {
-        assertRefusedOrRight(type, count, value, from, to, UnaryOperator.identity());
-    }
-
-    private static void assertRefusedOrRight(
-            String type, int count, IntFunction<Object> value, String from, String to, UnaryOperator<byte[]> written) {
         var table = new TestTable("v " + type);
         RowBatch rows = Rows.of(table.schema(), count, row -> List.of(value.apply(row)));
         var file = new String(
-                written.apply(
-                        table.store.objects.get(table.encode(rows).getFirst().key())),
+table.store.objects.get(table.encode(rows).getFirst().key()),
                 ISO_8859_1);
         assertThat(file).contains(from, INDEXED);
 

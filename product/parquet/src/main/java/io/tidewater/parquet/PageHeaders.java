@@ -1,5 +1,6 @@
 package io.tidewater.parquet;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.api.rows.Varint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,10 +58,29 @@ public final class PageHeaders {
 
     /** Footers of 0.3 and before may not count pages. A page's indexes are a single run that fills it, unlike its plain values. */
     static void checkIndexes(byte[] page, int from) throws IOException {
+        require(runThatFills(page, from) != null);
+    }
+
+    /** The header of a run of indexes. Packed ones come in groups of eight, the last of which may be partly used. */
+    record Run(long length, boolean isPacked) {
+        boolean mayHold(int values) {
+            return length == (isPacked ? (values + 7) / 8 : values);
+        }
+    }
+
+    /** Null unless the page's bytes from here on are one run of indexes. */
+    static @Nullable Run runThatFills(byte[] page, int from) {
         var rest = ByteBuffer.wrap(page, from, page.length - from);
-        int bits = rest.get();
-        long run = Varint.read(rest);
-        require(rest.remaining() == (run % 2 == 1 ? run / 2 * bits : (bits + 7) / Byte.SIZE));
+        int bits;
+        long header;
+        try {
+            bits = rest.get();
+            header = Varint.read(rest);
+        } catch (RuntimeException cutShort) {
+            return null;
+        }
+        var run = new Run(header / 2, header % 2 == 1);
+        return rest.remaining() == (run.isPacked ? run.length * bits : (bits + 7) / Byte.SIZE) ? run : null;
     }
 
     private static void require(boolean agrees) throws IOException {

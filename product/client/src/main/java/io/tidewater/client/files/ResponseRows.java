@@ -1,5 +1,8 @@
 package io.tidewater.client.files;
 
+import java.util.List;
+import java.util.function.Function;
+import io.tidewater.parquet.RowGroupReader;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -147,9 +150,15 @@ public final class ResponseRows {
 
     private Iterator<RowBatch> batchesOf(FilePart part, byte[] file) {
         Schema schema = frames.schema();
+        Function<RowGroupReader.Range, ByteBuffer> bytes = range -> ByteBuffer.wrap(file, (int) range.offset(), range.length());
         Iterator<RowBatch> stored = Iterators.flatMap(
                 ParquetReader.ofDataFile("a table's file", part.rows(), file).rowGroups(schema),
-                group -> group.batches(range -> ByteBuffer.wrap(file, (int) range.offset(), range.length()), DECODING));
+                group -> {
+                    if (part.url() != null && group.needsWholeFileChecked(List.of(new RowGroupReader.Range(0, file.length)), bytes)) {
+                        throw new TidewaterException(ErrorCode.CORRUPT, "only a node can check this file's pages");
+                    }
+                    return group.batches(bytes, DECODING);
+                });
         var passed = new AtomicLong();
         return Iterators.flatMap(stored, batch -> {
             long first = passed.getAndAdd(batch.rowCount());

@@ -111,11 +111,19 @@ public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) 
 
     /** Fetches the group's columns. Decoding begins only when the result is taken. */
     public CompletableFuture<Supplier<Iterator<RowBatch>>> fetch(RowGroupReader group, Executor decoding) {
-        return fetch(group.ranges()).thenApply(stored -> () -> group.batches(stored, decoding));
+        return fetch(group, group.ranges()).thenApply(stored -> () -> group.batches(stored, decoding));
+    }
+
+    /** Fetches these ranges of the group, which are in order. It takes them from the whole file if only its checksum can vouch for them. */
+    CompletableFuture<Function<Range, ByteBuffer>> fetch(RowGroupReader group, List<Range> ranges) {
+        return fetch(ranges)
+                .thenCompose(stored -> !isWhole() && group.needsWholeFileChecked(coalesce(ranges), stored)
+                        ? store.fetch(key).thenCompose(whole -> new OpenFile(store, key, file, whole).fetch(ranges))
+                        : Futures.completed(stored));
     }
 
     /** Fetches these ranges, which are in order, and gives any range within one of them. */
-    CompletableFuture<Function<Range, ByteBuffer>> fetch(List<Range> ranges) {
+    private CompletableFuture<Function<Range, ByteBuffer>> fetch(List<Range> ranges) {
         var parts = new TreeMap<Long, CompletableFuture<byte[]>>();
         if (isWhole()) {
             parts.put(0L, CompletableFuture.completedFuture(tail));

@@ -232,7 +232,7 @@ public final class TableScan {
             long rows = handover.form() == Handover.Form.WHOLE_FILES
                     ? group.file.file().recordCount()
                     : group.reader.rowCount();
-            return Excerpts.fetch(group.excerpt, group.file, handover.form())
+            return Excerpts.fetch(group.excerpt, group.reader, group.file, handover.form())
                     .thenApply(content -> () -> new Piece.Stored(placed.start, placed.start + rows, content.get()));
         }
 
