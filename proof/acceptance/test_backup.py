@@ -354,7 +354,7 @@ def test_a_restore_that_a_backup_overtakes_goes_on_with_the_later_one(frail: Fra
     with held_at(
         frail, lambda request: request.path.endswith(old), "restore", "--from", VAULT, "--store", NEW, "--json"
     ) as restore:
-        frail.run("backup", "--to", VAULT)
+        frail.run("backup", "--to", VAULT, "--keep-runs=0s")
 
     report = json.loads(restore.communicate(timeout=PATIENCE_S)[0])
     assert (report["finished"], report["rows"], report["losses"]) == (True, 2, [])

@@ -208,7 +208,7 @@ def test_a_backup_after_a_mistaken_delete_keeps_the_run_before_it(frail: FrailCl
 
     frail.run("table", "drop", "back.first", "--yes")
     with paused_at(frail, reads_a_copy, "restore", "--from", VAULT, "--run", str(runs[0]), "--table", TABLE, "--as", "back.late") as late:
-        only = frail.json("backup", "--to", VAULT, "--keep", "0s")["run"]
+        only = frail.json("backup", "--to", VAULT, "--keep-runs=0s", "--keep-dropped=0s")["run"]
     assert "still keeps" in late.communicate(timeout=PATIENCE_S)[1].decode()
     assert kept() == [(only, 0)]
     assert not [key for key in keys(frail, "vault/files/") if key.endswith(".parquet")]
@@ -301,7 +301,7 @@ def test_a_restore_that_starts_over_keeps_to_its_table_though_another_has_the_na
     Writer(frail).append("second")
 
     with paused_at(frail, reads_a_copy, "restore", "--from", VAULT, "--table", TABLE, "--as", "kept.back") as slow:
-        frail.run("backup", "--to", VAULT)
+        frail.run("backup", "--to", VAULT, "--keep-runs=0s")
 
     errors = slow.communicate(timeout=PATIENCE_S)[1]
     assert slow.returncode == 0, errors
@@ -326,7 +326,7 @@ def test_a_dropped_table_keeps_no_other_tables_rows_in_the_backup(
         frail.run("delete", table, "--where", "note = 'ZQ-erased'", "--yes")
     frail.run("table", "drop", TABLE, "--yes")
 
-    frail.run("backup", "--to", VAULT)
+    frail.run("backup", "--to", VAULT, "--keep-runs=0s")
 
     assert not holds(b"ZQ-erased")
     frail.run("restore", "--from", VAULT, "--table", TABLE)
@@ -377,19 +377,20 @@ def test_a_restore_of_a_dropped_table_starts_over_when_a_backup_ends(
     create(frail, table="kept.other")
     Writer(frail, table="kept.other").append("other")
     restore = ("restore", "--from", VAULT, "--table", TABLE, "--dropped", "1", "--as")
+    backup = ("backup", "--to", VAULT, "--keep-runs=0s")
 
     def load_and_drop() -> None:
         create(frail)
         Writer(frail).append("same")
-        frail.run("backup", "--to", VAULT)
+        frail.run(*backup)
         frail.run("table", "drop", TABLE, "--yes")
-        frail.run("backup", "--to", VAULT)
+        frail.run(*backup)
 
     load_and_drop()
     with paused_at(frail, reads_a_copy, *restore, "kept.first") as first:
         load_and_drop()
         with paused_at(frail, reads_a_copy, *restore, "kept.second") as second:
-            frail.run("backup", "--to", VAULT)
+            frail.run(*backup)
 
     errors = b"".join(slow.communicate(timeout=PATIENCE_S)[1] for slow in (first, second))
     for name, slow in (("kept.first", first), ("kept.second", second)):

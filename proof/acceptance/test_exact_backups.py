@@ -130,7 +130,7 @@ def test_a_part_that_a_later_backup_has_as_rows_is_restored_from_that(frail: Fra
     restore = ("restore", "--from", VAULT, "--store", NEW, "--json")
 
     with paused_at(frail, lambda request: request.path.endswith("files.list"), *restore) as slow:
-        frail.run(*BACK_UP)
+        frail.run(*BACK_UP, "--keep-runs=0s")
 
     report = json.loads(slow.communicate(timeout=PATIENCE_S)[0])
     assert (report["rows"], report["losses"]) == (1, [])

@@ -167,7 +167,7 @@ def test_a_restore_goes_on_with_a_later_backup_and_leaves_nothing_of_a_damaged_o
         client.delete(TABLE, "id = 20")
 
     with paused_at(frail, reads_rows, *restore(MONDAY, "shop.copy"), "--json") as slow:
-        frail.run("backup", "--to", MONDAY)
+        frail.run("backup", "--to", MONDAY, "--keep-runs=0s")
 
     said, complaint = slow.communicate(timeout=PATIENCE_S)
     assert slow.returncode == 0, complaint

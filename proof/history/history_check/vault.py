@@ -22,7 +22,7 @@ class LocalVault:
     def back_up(self, killed_after: float | None) -> Json:
         cluster = self._cluster
         source = [f"--store={cluster.store}", f"--endpoint={cluster.endpoints}"]
-        return self._run(["backup", *source, f"--to={BACKUP}"], killed_after)
+        return self._run(["backup", *source, f"--to={BACKUP}", "--keep-runs=20s"], killed_after)
 
     def restore(self, killed_after: float | None) -> Json:
         return self._run(["restore", f"--from={BACKUP}", f"--store={self._store}"], killed_after)

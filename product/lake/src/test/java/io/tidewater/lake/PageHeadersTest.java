@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.core.format.TableFolders;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DataFile;
@@ -79,7 +80,7 @@ class PageHeadersTest {
             return List.of((float) (row % 64), padding);
         });
         byte[] sound = withoutTheCount(table.store.objects.get(table.encode(rows).getFirst().key()));
-        String key = CheckedKeys.name("old", ".parquet", sound).key();
+        String key = CheckedKeys.name(TableFolders.ALL + "old", ".parquet", sound).key();
         Schema values = table.schema().select(List.of("v"));
         Supplier<RowBatch> read = () -> {
             var store = new LakeStore(table.store);

@@ -54,10 +54,16 @@ public final class BackupCommand extends Action {
     private boolean trustsCopies;
 
     @Option(
-            names = {"--keep", "--keep-dropped"},
+            names = "--keep-dropped",
             paramLabel = "TIME",
-            description = "How long the backup keeps a run after the next has replaced it, and a table after a run has found it dropped. Default: 7d.")
-    private Duration keep = Duration.ofDays(7);
+            description = "How long the backup keeps a table after a run has found it dropped. Default: 7d.")
+    private Duration keepDropped = Duration.ofDays(7);
+
+    @Option(
+            names = "--keep-runs",
+            paramLabel = "TIME",
+            description = "How long it keeps a run, with any rows deleted since, after the next has replaced it. Default: as for --keep-dropped.")
+    private @Nullable Duration keepRuns;
 
     /**
      * What a run has left in the backup.
@@ -91,7 +97,7 @@ public final class BackupCommand extends Action {
                                 Sources.wholeCluster(cluster, shop),
                                 cluster,
                                 backup,
-                                new Backup.Policy(trustsCopies, keep),
+                                new Backup.Policy(trustsCopies, keepDropped, keepRuns != null ? keepRuns : keepDropped),
                                 shop));
                 var report = new Report(
                         backup.locationOf(""),

@@ -65,7 +65,8 @@ public final class Backup implements Source.Sink {
     private final Stock stock;
     private final Copier copier;
     private final long run;
-    private final Duration keep;
+    private final Duration keepDropped;
+    private final Duration keepRuns;
     private final StoreTime began;
     private final AtomicInteger parts = new AtomicInteger();
     private final Map<TableName, Entry> entries = new ConcurrentHashMap<>();
@@ -80,16 +81,18 @@ public final class Backup implements Source.Sink {
      * How a run treats what earlier ones copied.
      *
      * @param trustsCopies whether to keep their copies without reading them
-     * @param keep how long a run stays after the next has replaced it, and a table after a run has first missed it
+     * @param keepDropped how long a table stays after a run has first missed it
+     * @param keepRuns how long a run stays after the next has replaced it
      */
-    public record Policy(boolean trustsCopies, Duration keep) {}
+    public record Policy(boolean trustsCopies, Duration keepDropped, Duration keepRuns) {}
 
     private Backup(ObjectStore backup, Workshop shop, Stock stock, Runs.Run run, Policy policy) {
         this.backup = backup;
         this.shop = shop;
         this.stock = stock;
         this.copier = new Copier(backup, shop, stock, policy.trustsCopies);
-        this.keep = policy.keep;
+        this.keepDropped = policy.keepDropped;
+        this.keepRuns = policy.keepRuns;
         this.run = run.number();
         long own = run.entry().beganAtMillis();
         long now = shop.loop().wallMillis();
@@ -267,11 +270,11 @@ public final class Backup implements Source.Sink {
                                 List.of(),
                                 superseded,
                                 dropped.stream().flatMap(Optional::stream).toList(),
-                                last.map(replaced -> KeptRuns.stillKept(replaced, began, keep)).orElse(null))));
+                                last.map(replaced -> KeptRuns.stillKept(replaced, began, keepRuns)).orElse(null))));
     }
 
     private void requireNotes(Runs.Run last) {
-        if (!keep.isZero() && Index.lacksItsNotes(last)) {
+        if (!keepDropped.isZero() && Index.lacksItsNotes(last)) {
             throw lossOfDropped(IndexPart.keyOfNotes(last.number()), "lists dropped tables");
         }
     }
@@ -279,7 +282,7 @@ public final class Backup implements Source.Sink {
     /** The cluster makes up for a lost part of the index only if it still has all of that part's tables. */
     private void requireNoneHidden(Runs.Run last) {
         List<String> lost = stock.unreadableParts();
-        if (!keep.isZero()
+        if (!keepDropped.isZero()
                 && !lost.isEmpty()
                 && stock.mayHideDropped(
                         last,
@@ -293,7 +296,7 @@ public final class Backup implements Source.Sink {
         return new TidewaterException(
                 ErrorCode.CORRUPT,
                 backup.locationOf(key) + " " + role + ", and is missing or damaged, so the last backup stays as"
-                        + " it was. Put that object back, or give up the dropped tables with --keep 0s, which gives up the earlier runs too");
+                        + " it was. Put that object back, or give up the dropped tables with --keep-dropped 0s");
     }
 
     /**
@@ -306,7 +309,7 @@ public final class Backup implements Source.Sink {
                 .filter(earlier -> earlier.part() == number)
                 .findAny()
                 .orElseGet(() -> new RunResult.DroppedPart(number, last.entry().beganAtMillis(), began.latestMillis()));
-        if (KeptRuns.hasPassed(keep, dates.missedAtMillis(), began)) {
+        if (KeptRuns.hasPassed(keepDropped, dates.missedAtMillis(), began)) {
             return Futures.completed(Optional.empty());
         }
         CompletableFuture<IndexPart> read = Index.read(backup, last, number, shop)

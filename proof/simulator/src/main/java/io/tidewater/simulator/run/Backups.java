@@ -146,7 +146,7 @@ public final class Backups {
                 return;
             }
             if (dice.chance(0.7)) {
-                backUp(mortalHost("backup"), KEEPING.get(++runsBegun % KEEPING.size()));
+                backUp(mortalHost("backup"), KEEPING.get(++runsBegun % KEEPING.size()), KEEPING.get(runsBegun / 2 % KEEPING.size()));
             } else if (newestFinishedMillis > 0 || dice.chance(0.3)) {
                 new Restoring(newestFinishedMillis == 0 || dice.chance(0.2)).keepTrying();
             }
@@ -195,10 +195,10 @@ public final class Backups {
     }
 
     public CompletableFuture<Runs.Run> backUp(Host host) {
-        return backUp(host, Duration.ZERO);
+        return backUp(host, Duration.ZERO, Duration.ZERO);
     }
 
-    public CompletableFuture<Runs.Run> backUp(Host host, Duration keep) {
+    private CompletableFuture<Runs.Run> backUp(Host host, Duration keepDropped, Duration keepRuns) {
         var store = new RetryingStore(cluster.store().seenFrom(host), host);
         Workshop shop = workshopOn(host, store);
         startsByTime.putIfAbsent(host.wallMillis(), now());
@@ -208,7 +208,7 @@ public final class Backups {
                                 clusterSource(store, shop),
                                 store,
                                 new RetryingStore(vault.seenFrom(host), host),
-                                new Backup.Policy(false, keep),
+                                new Backup.Policy(false, keepDropped, keepRuns),
                                 shop))
                 .thenApply(run -> {
                     newestFinishedMillis =
@@ -363,7 +363,7 @@ public final class Backups {
         if (newestFinishedMillis > 0) {
             ending.await("a restore", restore());
         }
-        ending.await("a backup", backUp(mortalHost("backup"), Duration.ofDays(7)));
+        ending.await("a backup", backUp(mortalHost("backup"), Duration.ofDays(7), Duration.ofDays(7)));
         restoreEveryRun(ending);
         ending.await("a backup", backUp(mortalHost("backup")));
 
