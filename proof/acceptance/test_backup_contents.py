@@ -207,7 +207,9 @@ def test_a_backup_after_a_mistaken_delete_keeps_the_run_before_it(frail: FrailCl
     assert "only a backup has runs" in refusal(frail, "restore", "--from", NEW, "--list-runs")
 
     frail.run("table", "drop", "back.first", "--yes")
-    with paused_at(frail, reads_a_copy, "restore", "--from", VAULT, "--run", str(runs[0]), "--table", TABLE, "--as", "back.late") as late:
+    with paused_at(
+        frail, reads_a_copy, "restore", "--from", VAULT, "--run", str(runs[0]), "--table", TABLE, "--as", "back.late"
+    ) as late:
         only = frail.json("backup", "--to", VAULT, "--keep-runs=0s", "--keep-dropped=0s")["run"]
     assert "still keeps" in late.communicate(timeout=PATIENCE_S)[1].decode()
     assert kept() == [(only, 0)]

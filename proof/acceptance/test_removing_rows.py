@@ -13,6 +13,7 @@ from frail import BUCKET, FrailCluster, StoreRequest
 from harness import PATIENCE_S, wait_until
 from repairs import stop_nodes
 from test_backup import NEW, VAULT, connect, serve
+from test_backup import refusal as refused
 
 ORDERS = "shop.orders"
 
@@ -149,3 +150,8 @@ def test_the_last_copy_leaves_an_idle_table_and_damage_fails_a_delete(frail: Fra
         with pytest.raises(tidewater.TidewaterError, match=key) as refusal:
             tw.delete(ORDERS, "customer in (X'626f62', X'6379')")
         assert refusal.value.code == "corrupt"
+
+        assert frail.json("table", "give-up-file", ORDERS, key, "--yes")["rows"] == 1
+        wait_until(lambda: key not in frail.keys("parquet$"), "the damaged file to go")
+        assert frail.count(ORDERS) == 0
+        assert "has no data file" in refused(frail, "table", "give-up-file", ORDERS, key, "--yes")

@@ -1,23 +1,19 @@
 package io.tidewater.lake;
 
-import io.tidewater.core.format.TableFolders;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DataFile;
-import java.util.function.Supplier;
-import io.tidewater.lake.scan.OpenFile;
-import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.object.CheckedKeys;
-import io.tidewater.api.time.Futures;
-import io.tidewater.api.schema.Schema;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.scan.OpenFile;
 import io.tidewater.parquet.ParquetReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -30,15 +26,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A large file is read by ranges, and then no checksum covers a page's header. */
 class PageHeadersTest {
@@ -79,8 +76,10 @@ class PageHeadersTest {
             random.nextBytes(padding);
             return List.of((float) (row % 64), padding);
         });
-        byte[] sound = withoutTheCount(table.store.objects.get(table.encode(rows).getFirst().key()));
-        String key = CheckedKeys.name(TableFolders.ALL + "old", ".parquet", sound).key();
+        byte[] sound = withoutTheCount(
+                table.store.objects.get(table.encode(rows).getFirst().key()));
+        String key =
+                CheckedKeys.name(TableFolders.ALL + "old", ".parquet", sound).key();
         Schema values = table.schema().select(List.of("v"));
         Supplier<RowBatch> read = () -> {
             var store = new LakeStore(table.store);
@@ -92,7 +91,9 @@ class PageHeadersTest {
             OpenFile file = Futures.await(OpenFile.withFooter(store, listed));
             assertThat(file.tail().length).isLessThan(sound.length);
             var batches = new ArrayList<RowBatch>();
-            Futures.await(file.fetch(file.parseFooter().rowGroups(values).next(), Runnable::run)).get().forEachRemaining(batches::add);
+            Futures.await(file.fetch(file.parseFooter().rowGroups(values).next(), Runnable::run))
+                    .get()
+                    .forEachRemaining(batches::add);
             return RowBatch.concat(batches);
         };
 
@@ -102,7 +103,10 @@ class PageHeadersTest {
         String twoValues = "\25\4";
         assertThat(new String(sound, ISO_8859_1)).contains(twoValues + INDEXED);
         table.store.objects.put(
-                key, new String(sound, ISO_8859_1).replace(twoValues + INDEXED, twoValues + PLAIN).getBytes(ISO_8859_1));
+                key,
+                new String(sound, ISO_8859_1)
+                        .replace(twoValues + INDEXED, twoValues + PLAIN)
+                        .getBytes(ISO_8859_1));
         assertThatThrownBy(read::get).hasMessageContaining("is damaged");
     }
 
@@ -134,9 +138,8 @@ class PageHeadersTest {
             String type, int count, IntFunction<Object> value, String from, String to) {
         var table = new TestTable("v " + type);
         RowBatch rows = Rows.of(table.schema(), count, row -> List.of(value.apply(row)));
-        var file = new String(
-table.store.objects.get(table.encode(rows).getFirst().key()),
-                ISO_8859_1);
+        var file =
+                new String(table.store.objects.get(table.encode(rows).getFirst().key()), ISO_8859_1);
         assertThat(file).contains(from, INDEXED);
 
         for (int at = file.indexOf(from); at >= 0; at = file.indexOf(from, at + 1)) {

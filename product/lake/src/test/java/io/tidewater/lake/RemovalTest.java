@@ -3,7 +3,6 @@ package io.tidewater.lake;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.filter.Filter;
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Snapshot;
@@ -38,8 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Deletes and replacements on real files, as Tidewater's scan and unmodified Iceberg see them. */
 class RemovalTest {
@@ -406,21 +404,26 @@ class RemovalTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A damaged file cannot be rewritten", withExceptions = MultipleFailuresError.class)
-    void aDroppedColumnLeavesADamagedFile() {
+    void aDroppedColumnLeavesWithADamagedFileThatIsGivenUp() {
         table.append(rows(20));
         var before = table.stock().files().getFirst().location();
+        table.append(rows(5));
+        Supplier<Removal> givingUp =
+                () -> Removal.of(Filter.parse("id < 0", table.schema())).givingUp(before);
+        assertThatThrownBy(() -> table.sift(givingUp.get(), true)).hasMessageContaining("is not damaged");
         table.store.objects.forEach((key, bytes) -> {
             if (before.endsWith(key)) {
                 bytes[10] ^= 1;
             }
         });
-
         table.change(new DefinitionChange.DropColumn("amount"));
         assertThatThrownBy(table::maintain).hasMessageContaining("is damaged");
 
-        assertSoftly(fault -> fault.assertThat(table.stock().files())
-                .noneMatch(file -> file.location().equals(before)));
+        assertThat(table.sift(givingUp.get(), true)).isEqualTo(20);
+
+        assertThat(table.stock().files()).noneMatch(file -> file.location().equals(before));
+        assertThat(idsSince(0)).containsExactly(20L, 21L, 22L, 23L, 24L);
+        table.maintain();
     }
 
     private void commitEachMinute(int commits) {

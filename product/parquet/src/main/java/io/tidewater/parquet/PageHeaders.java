@@ -1,6 +1,5 @@
 package io.tidewater.parquet;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.api.rows.Varint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +10,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.jspecify.annotations.Nullable;
 
 /** A page's checksum leaves out its header. So in Tidewater's own files, headers are held against the footer, which has one. */
 public final class PageHeaders {

@@ -117,15 +117,18 @@ public final class RowGroupReader {
      * passed its checksum. Only for files that Tidewater wrote.
      */
     public boolean needsWholeFileChecked(List<Range> fetched, Function<Range, ByteBuffer> bytes) {
-        return leaves.stream().filter(leaf -> TwoReadings.arePossibleIn(chunk(leaf))).anyMatch(leaf -> {
-            Range own = rangeOf(chunk(leaf));
-            if (fetched.stream().noneMatch(range -> range.offset() <= own.offset() && own.end() <= range.end())) {
-                return false;
-            }
-            ByteBuffer stored = bytes.apply(own);
-            int from = stored.arrayOffset() + stored.position();
-            return TwoReadings.areIn(leaf, chunk(leaf), stored.array(), from, from + stored.remaining());
-        });
+        return leaves.stream()
+                .filter(leaf -> TwoReadings.arePossibleIn(chunk(leaf)))
+                .anyMatch(leaf -> {
+                    Range own = rangeOf(chunk(leaf));
+                    if (fetched.stream()
+                            .noneMatch(range -> range.offset() <= own.offset() && own.end() <= range.end())) {
+                        return false;
+                    }
+                    ByteBuffer stored = bytes.apply(own);
+                    int from = stored.arrayOffset() + stored.position();
+                    return TwoReadings.areIn(leaf, chunk(leaf), stored.array(), from, from + stored.remaining());
+                });
     }
 
     /** Decodes a batch at a time, in the types that the file has. */

@@ -67,7 +67,8 @@ final class TwoReadings {
             return false;
         }
         return width == 0
-                ? length >= Integer.BYTES && Integer.toUnsignedLong(LittleEndian.getInt(page, at)) <= length - Integer.BYTES
+                ? length >= Integer.BYTES
+                        && Integer.toUnsignedLong(LittleEndian.getInt(page, at)) <= length - Integer.BYTES
                 : length % width == 0 && run.mayHold(length / width);
     }
 }

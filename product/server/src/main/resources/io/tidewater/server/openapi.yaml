@@ -847,6 +847,7 @@ components:
       required: [op, table, table_id, id, begun_at_millis, schema_id, where, wait_millis]
       properties:
         op: {const: delete_rows}
+        damaged_file: {type: string, description: 'The key of a damaged data file, whose rows are removed in place of those that pass the filter.'}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         id: {type: string, format: uuid}

@@ -1,11 +1,10 @@
 package io.tidewater.store;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One bucket, for the checks that come before its use. Each request is tried a few times, and then throws a {@link
@@ -68,7 +68,11 @@ public final class BlockingBucket {
 
     /** The first page that is not empty. */
     public List<String> firstKeys(String prefix) {
-        return pagesOf(prefix, "").map(Bucket.Page::keys).filter(keys -> !keys.isEmpty()).findFirst().orElse(List.of());
+        return pagesOf(prefix, "")
+                .map(Bucket.Page::keys)
+                .filter(keys -> !keys.isEmpty())
+                .findFirst()
+                .orElse(List.of());
     }
 
     /** All the keys after {@code startAfter}, in the order in which the store gives them. */

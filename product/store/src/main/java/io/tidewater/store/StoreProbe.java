@@ -1,15 +1,15 @@
 package io.tidewater.store;
 
-import java.util.concurrent.CompletableFuture;
-import io.tidewater.api.time.Futures;
-import java.util.stream.IntStream;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.api.time.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Tests what safety rests on before a node uses a bucket. Some stores accept {@code If-None-Match} and overwrite anyway,
@@ -81,7 +81,9 @@ public final class StoreProbe {
     /** A replay finds the end of a log by listing after a key, so a listing that is short or out of order would hide rows. */
     private static void checkListings(BlockingBucket bucket) {
         String folder = LISTINGS + UUID.randomUUID() + "-";
-        List<String> keys = IntStream.range(0, LISTED_KEYS).mapToObj(number -> folder + number).toList();
+        List<String> keys = IntStream.range(0, LISTED_KEYS)
+                .mapToObj(number -> folder + number)
+                .toList();
         Futures.await(Futures.all(keys.stream()
                 .map(key -> CompletableFuture.runAsync(() -> bucket.put(key, new byte[0]), Thread::startVirtualThread))
                 .toList()));
@@ -94,10 +96,12 @@ public final class StoreProbe {
             bucket.delete(keys.toArray(String[]::new));
         }
         if (!all.equals(keys)) {
-            throw bucket.unfit("does not list the objects that it has just stored, in the order of their keys" + NEEDS_LISTINGS);
+            throw bucket.unfit(
+                    "does not list the objects that it has just stored, in the order of their keys" + NEEDS_LISTINGS);
         }
         if (!later.equals(keys.subList(1, LISTED_KEYS))) {
-            throw bucket.unfit("does not list just the keys after a given one (start-after), in order" + NEEDS_LISTINGS);
+            throw bucket.unfit(
+                    "does not list just the keys after a given one (start-after), in order" + NEEDS_LISTINGS);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.api.transaction;
 
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.tidewater.api.wire;
 
-import io.tidewater.api.table.SchemaStep;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -16,6 +15,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -483,13 +483,29 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("begin_delete")
     record BeginDelete(TableName table, String id, String where) implements ToTablet<Reply.DeleteBegun> {}
 
-    /** Removes the matching rows from before a cut, and waits up to {@code waitMillis} for that. It goes on only while it is asked again. */
+    /**
+     * Removes the matching rows from before a cut, and waits up to {@code waitMillis} for that. It goes on only while it is asked again.
+     *
+     * @param damagedFile the key or URL of a data file that is missing or fails its checksum. The delete then removes just that
+     *     file's rows. Its filter should pass no row, since a node of release 0.4 would go by that instead
+     */
     @JsonTypeName("delete_rows")
     record DeleteRows(
-            TableName table, String tableId, String id, long begunAtMillis, int schemaId, String where, long waitMillis)
+            TableName table,
+            String tableId,
+            String id,
+            long begunAtMillis,
+            int schemaId,
+            String where,
+            long waitMillis,
+            @Nullable String damagedFile)
             implements ToTablet<Reply.Deleted> {
         public DeleteRows waiting(long millis) {
-            return new DeleteRows(table, tableId, id, begunAtMillis, schemaId, where, millis);
+            return new DeleteRows(table, tableId, id, begunAtMillis, schemaId, where, millis, damagedFile);
+        }
+
+        public DeleteRows givingUp(String file) {
+            return new DeleteRows(table, tableId, id, begunAtMillis, schemaId, where, waitMillis, file);
         }
     }
 

@@ -62,7 +62,8 @@ public final class BackupCommand extends Action {
     @Option(
             names = "--keep-runs",
             paramLabel = "TIME",
-            description = "How long it keeps a run, with any rows deleted since, after the next has replaced it. Default: as for --keep-dropped.")
+            description =
+                    "How long it keeps a run, with any rows deleted since, after the next has replaced it. Default: as for --keep-dropped.")
     private @Nullable Duration keepRuns;
 
     /**

@@ -1,7 +1,5 @@
 package io.tidewater.cli.backup;
 
-import java.util.Map;
-import io.tidewater.repair.backup.BackupSource;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -17,6 +15,7 @@ import io.tidewater.cli.terminal.Units;
 import io.tidewater.core.format.ShardStriping;
 import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.Loss;
+import io.tidewater.repair.backup.BackupSource;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.Destination;
@@ -26,6 +25,7 @@ import io.tidewater.store.StripedBucket;
 import io.tidewater.store.s3.S3Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -141,14 +141,18 @@ public final class RestoreCommand extends Action {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
             List<KeptRun> kept = backupIn(Sources.any(origin.stripes(), origin::beside, shop)).keptRuns().stream()
                     .map(each -> new KeptRun(
-                            each.number(), each.entry().beganAtMillis(), each.result().tables(), each.result().rows()))
+                            each.number(),
+                            each.entry().beganAtMillis(),
+                            each.result().tables(),
+                            each.result().rows()))
                     .toList();
             return report(
                     terminal,
                     Map.of("runs", kept),
                     kept.stream()
-                            .map(each -> "Run " + each.run + " began at " + Units.instant(each.asOfMillis) + ", and has "
-                                    + Words.counted(each.tables, "table") + " and " + Words.counted(each.rows, "row") + ".")
+                            .map(each -> "Run " + each.run + " began at " + Units.instant(each.asOfMillis)
+                                    + ", and has " + Words.counted(each.tables, "table") + " and "
+                                    + Words.counted(each.rows, "row") + ".")
                             .collect(Collectors.joining("\n")));
         }
     }

@@ -1,9 +1,5 @@
 package io.tidewater.cli.backup;
 
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import io.tidewater.api.wire.Wire;
-import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -12,6 +8,7 @@ import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -21,6 +18,7 @@ import io.tidewater.api.transaction.CommittedState;
 import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.Wire;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
@@ -32,12 +30,13 @@ import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.shard.state.RestoringTransaction;
-import io.tidewater.core.shard.state.TornRestore;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.OneTable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -46,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +145,8 @@ final class TableRestore {
             if (creation.isNew() && table.rules().restoring() == null) {
                 session.await(drop(table));
                 throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST, "the nodes cannot keep writers out of " + target + " during its restore. Upgrade them first");
+                        ErrorCode.BAD_REQUEST,
+                        "the nodes cannot keep writers out of " + target + " during its restore. Upgrade them first");
             }
             if (creation.isNew() || table.rules().restoring() == null) {
                 return creation;
@@ -259,7 +258,8 @@ final class TableRestore {
                 .gather(Gatherers.windowFixed(WRITERS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), some, List.of(), List.of(), null, null))));
-        tablet.keys().stream().map(SavedKey::state)
+        tablet.keys().stream()
+                .map(SavedKey::state)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some, null))));

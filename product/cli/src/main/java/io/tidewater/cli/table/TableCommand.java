@@ -26,6 +26,7 @@ public final class TableCommand implements Group {
                 LayoutCommand.Sort.class,
                 RetentionCommand.class,
                 DropCommand.class,
+                GiveUpFileCommand.class,
                 LocationsCommand.class);
     }
 }

@@ -1,8 +1,5 @@
 package io.tidewater.client.files;
 
-import java.util.List;
-import java.util.function.Function;
-import io.tidewater.parquet.RowGroupReader;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -14,10 +11,12 @@ import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.ScanStream;
 import io.tidewater.parquet.ParquetReader;
+import io.tidewater.parquet.RowGroupReader;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -27,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -150,11 +150,12 @@ public final class ResponseRows {
 
     private Iterator<RowBatch> batchesOf(FilePart part, byte[] file) {
         Schema schema = frames.schema();
-        Function<RowGroupReader.Range, ByteBuffer> bytes = range -> ByteBuffer.wrap(file, (int) range.offset(), range.length());
+        Function<RowGroupReader.Range, ByteBuffer> bytes =
+                range -> ByteBuffer.wrap(file, (int) range.offset(), range.length());
         Iterator<RowBatch> stored = Iterators.flatMap(
-                ParquetReader.ofDataFile("a table's file", part.rows(), file).rowGroups(schema),
-                group -> {
-                    if (part.url() != null && group.needsWholeFileChecked(List.of(new RowGroupReader.Range(0, file.length)), bytes)) {
+                ParquetReader.ofDataFile("a table's file", part.rows(), file).rowGroups(schema), group -> {
+                    if (part.url() != null
+                            && group.needsWholeFileChecked(List.of(new RowGroupReader.Range(0, file.length)), bytes)) {
                         throw new TidewaterException(ErrorCode.CORRUPT, "only a node can check this file's pages");
                     }
                     return group.batches(bytes, DECODING);

@@ -59,7 +59,8 @@ public final class Deletes {
                                         begun.begunAtMillis(),
                                         begun.schemaId(),
                                         where,
-                                        POLL.toMillis()))));
+                                        POLL.toMillis(),
+                                        null))));
     }
 
     /** Waits until none of the delete's rows is left. {@code progress} hears every ten seconds. */

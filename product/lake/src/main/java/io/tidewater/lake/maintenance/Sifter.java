@@ -189,7 +189,7 @@ public final class Sifter {
             List<Manifest> suspects = all.stream()
                     .filter(manifest -> manifest.files() > 0
                             && !removal.findings().spared().contains(manifest.path())
-                            && finder.mayMatch(manifest))
+                            && (removal.damagedFile() != null || finder.mayMatch(manifest)))
                     .toList();
             return inBatches(suspects, this::siftIfThereIsRoom)
                     .thenCompose(_ -> inBatches(

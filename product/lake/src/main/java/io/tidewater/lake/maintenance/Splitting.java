@@ -1,5 +1,7 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
@@ -78,6 +80,12 @@ final class Splitting {
     }
 
     private Share doomedShareOf(DataFile file) {
+        String damaged = removal.damagedFile();
+        if (damaged != null) {
+            return damaged.equals(file.location()) || damaged.equals(store.keyOf(file.location()))
+                    ? Share.UNKNOWN
+                    : Share.NONE;
+        }
         FileStamps stamps = FileStamps.of(file);
         if (removal.findings().spared().contains(file.location())
                 || !removal.stamps().containsAnyBetween(stamps.oldest(), stamps.newest())) {
@@ -93,7 +101,7 @@ final class Splitting {
 
     /** Reads these files, and splits those that need it. */
     CompletableFuture<Void> sift(List<DataFile> suspects) {
-        return LakeStore.inTurns(suspects, this::examine)
+        return LakeStore.inTurns(suspects, removal.damagedFile() == null ? this::examine : this::giveUp)
                 .thenComposeAsync(
                         all -> {
                             CompletableFuture<Void> done = Futures.done();
@@ -136,6 +144,23 @@ final class Splitting {
                                                     return new Found(file, rows);
                                                 },
                                                 executor)));
+    }
+
+    /** Dooms all of a file's rows, but only once a reading of it has failed. */
+    private CompletableFuture<Found> giveUp(DataFile file) {
+        String key = store.keyOf(file.location());
+        return store.fetch(key).handle((_, failure) -> {
+            if (failure == null) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST, key + " is not damaged, so its rows were not given up");
+            }
+            if (TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
+                throw TidewaterException.from(failure);
+            }
+            var all = new BitSet();
+            all.set(0, Math.toIntExact(file.recordCount()));
+            return new Found(file, all);
+        });
     }
 
     /** A file that is read whole has its checksum checked, and its untouched row groups copied. */

@@ -54,10 +54,12 @@ final class Excerpts {
     }
 
     /** Copying begins only when the result is taken. */
-    static CompletableFuture<Supplier<Piece.Content>> fetch(Excerpt excerpt, RowGroupReader group, OpenFile file, Handover.Form form) {
+    static CompletableFuture<Supplier<Piece.Content>> fetch(
+            Excerpt excerpt, RowGroupReader group, OpenFile file, Handover.Form form) {
         String location = file.file().location();
         if (isCopied(excerpt, file, form)) {
-            return file.fetch(group, excerpt.ranges(0)).thenApply(stored -> () -> new Piece.Copied(excerpt.toFile(stored)));
+            return file.fetch(group, excerpt.ranges(0))
+                    .thenApply(stored -> () -> new Piece.Copied(excerpt.toFile(stored)));
         }
         if (form == Handover.Form.WHOLE_FILES) {
             return Futures.completed(

@@ -270,7 +270,8 @@ public final class Backup implements Source.Sink {
                                 List.of(),
                                 superseded,
                                 dropped.stream().flatMap(Optional::stream).toList(),
-                                last.map(replaced -> KeptRuns.stillKept(replaced, began, keepRuns)).orElse(null))));
+                                last.map(replaced -> KeptRuns.stillKept(replaced, began, keepRuns))
+                                        .orElse(null))));
     }
 
     private void requireNotes(Runs.Run last) {

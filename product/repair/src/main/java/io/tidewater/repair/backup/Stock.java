@@ -1,13 +1,11 @@
 package io.tidewater.repair.backup;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
+import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.repair.copy.Gate;
 import io.tidewater.repair.copy.LoggedPacks;
 import io.tidewater.repair.copy.Runs;
@@ -26,6 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,10 @@ final class Stock {
                 .each(
                         IntStream.range(0, parts).boxed().toList(),
                         number -> Index.read(backup, finished, number, shop)
-                                .thenAccept(part -> noteIndexed(number, part, number >= finished.result().parts()))
+                                .thenAccept(part -> noteIndexed(
+                                        number,
+                                        part,
+                                        number >= finished.result().parts()))
                                 .exceptionally(this::noteDamaged));
     }
 
@@ -317,7 +320,8 @@ final class Stock {
                                     spent.clear();
                                     return null;
                                 }))
-                .thenCompose(_ -> delete(candidates.stream().filter(spent::contains).toList()));
+                .thenCompose(
+                        _ -> delete(candidates.stream().filter(spent::contains).toList()));
     }
 
     /** Deletes what earlier runs stored under the index's folder, but for all of the last finished one's and the parts of those it keeps. */
@@ -325,11 +329,13 @@ final class Stock {
         long finished = last.map(Runs.Run::number).orElse(0L);
         Set<String> kept = last.stream()
                 .flatMap(each -> each.result().earlierRuns().stream())
-                .flatMap(earlier -> IntStream.range(0, earlier.parts()).mapToObj(part -> IndexPart.keyOf(earlier.run(), part)))
+                .flatMap(earlier ->
+                        IntStream.range(0, earlier.parts()).mapToObj(part -> IndexPart.keyOf(earlier.run(), part)))
                 .collect(Collectors.toSet());
         return backup.list(IndexPart.FOLDER)
                 .thenCompose(keys -> backup.delete(keys.stream()
-                        .filter(key -> Keys.numberIn(key) < run && Keys.numberIn(key) != finished && !kept.contains(key))
+                        .filter(key ->
+                                Keys.numberIn(key) < run && Keys.numberIn(key) != finished && !kept.contains(key))
                         .toList()));
     }
 

@@ -1,7 +1,5 @@
 package io.tidewater.repair.copy;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Position;
@@ -14,7 +12,6 @@ import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Provenance;
-import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
@@ -29,12 +26,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A cluster's tables, read from its buckets. It asks nothing of the nodes, and holds back no deletion: a table whose
@@ -108,8 +107,7 @@ public final class ClusterSource implements Source {
                         TableDefinition table = tablet.definition();
                         if (tablet.isHome()
                                 && !tablet.isDropped()
-                                && ids.stream()
-                                        .anyMatch(id -> RestoringTransaction.readsABackupOf(table, id))) {
+                                && ids.stream().anyMatch(id -> RestoringTransaction.readsABackupOf(table, id))) {
                             found.add(table.name());
                         }
                     }
@@ -133,7 +131,11 @@ public final class ClusterSource implements Source {
             // Such a name has passed to or from a table of one tablet since the copying began.
             spread.keySet().removeAll(single.keySet());
             return copyInCohorts(
-                    spread.entrySet().stream().map(table -> Map.of(table.getKey(), table.getValue())).toList(), Cohort::read, sink);
+                    spread.entrySet().stream()
+                            .map(table -> Map.of(table.getKey(), table.getValue()))
+                            .toList(),
+                    Cohort::read,
+                    sink);
         });
     }
 
@@ -145,14 +147,18 @@ public final class ClusterSource implements Source {
     private CompletableFuture<Void> catchUp(
             Cursors cursors, Consumer<Set<TableName>> forget, Sink sink, Set<CursorAhead> tried, int rounds) {
         List<CursorAhead> ahead = cursors.ahead();
-        List<CursorAhead> untried = ahead.stream().filter(cursor -> !tried.contains(cursor)).toList();
+        List<CursorAhead> untried =
+                ahead.stream().filter(cursor -> !tried.contains(cursor)).toList();
         if (rounds == 0) {
             return untried.stream()
                     .filter(cursors::mayBeReached)
                     .findFirst()
-                    .map(cursor -> Futures.<Void>failed(new TidewaterException(
-                            ErrorCode.UNAVAILABLE,
-                            "the jobs that read " + cursor.input() + " move on faster than their tables can be read from here. Run this nearer the store")))
+                    .map(
+                            cursor -> Futures.<Void>failed(
+                                    new TidewaterException(
+                                            ErrorCode.UNAVAILABLE,
+                                            "the jobs that read " + cursor.input()
+                                                    + " move on faster than their tables can be read from here. Run this nearer the store")))
                     .orElseGet(Futures::done);
         }
         return inputsOf(untried).thenCompose(inputs -> {
@@ -162,7 +168,9 @@ public final class ClusterSource implements Source {
             var groups = new ArrayList<Map<TableName, Spread>>();
             var all = new TreeSet<TableName>();
             for (Set<TableName> group : cursors.withTheirInputs(inputs.keySet())) {
-                groups.add(group.stream().collect(Collectors.toMap(table -> table, table -> inputs.getOrDefault(table, spreadOf(table)))));
+                groups.add(group.stream()
+                        .collect(Collectors.toMap(
+                                table -> table, table -> inputs.getOrDefault(table, spreadOf(table)))));
                 all.addAll(group);
             }
             cursors.forget(all);
@@ -212,7 +220,9 @@ public final class ClusterSource implements Source {
 
     /** The tables of one group are read together. */
     private CompletableFuture<Void> copyInCohorts(
-            List<Map<TableName, Spread>> groups, Function<Cohort, CompletableFuture<List<TableImage>>> reading, Sink sink) {
+            List<Map<TableName, Spread>> groups,
+            Function<Cohort, CompletableFuture<List<TableImage>>> reading,
+            Sink sink) {
         return shop.batches()
                 .each(cohorts(groups), cohort -> copyCohort(cohort, reading, sink))
                 .thenRun(() -> {});
@@ -274,7 +284,9 @@ public final class ClusterSource implements Source {
         for (Map<TableName, Spread> group : groups) {
             long own = group.values().stream().mapToLong(Spread::loggedBytes).sum();
             bytes += own;
-            if (cohorts.isEmpty() || bytes > shop.cohortBytes() || cohorts.getLast().size() >= MOST_TABLES_IN_A_COHORT) {
+            if (cohorts.isEmpty()
+                    || bytes > shop.cohortBytes()
+                    || cohorts.getLast().size() >= MOST_TABLES_IN_A_COHORT) {
                 cohorts.add(new TreeMap<>());
                 bytes = own;
             }
@@ -286,7 +298,8 @@ public final class ClusterSource implements Source {
     private CompletableFuture<Void> copyCohort(
             Map<TableName, Integer> tables, Function<Cohort, CompletableFuture<List<TableImage>>> reading, Sink sink) {
         return Futures.done()
-                .thenComposeAsync(_ -> reading.apply(new Cohort(reader, shop, tables, packSizes, sink::lose)), shop.loop())
+                .thenComposeAsync(
+                        _ -> reading.apply(new Cohort(reader, shop, tables, packSizes, sink::lose)), shop.loop())
                 .thenCompose(images -> copy(images, sink));
     }
 

@@ -1,15 +1,13 @@
 package io.tidewater.repair.copy;
 
-import io.tidewater.core.format.backup.CursorAhead;
-import io.tidewater.api.table.Position;
-import java.util.Optional;
-import java.util.LinkedHashMap;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.shard.state.Home;
@@ -21,10 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -55,7 +55,8 @@ final class Cohort {
      *
      * @param logPosition carries on through a split
      */
-    record Seen(TableDefinition definition, @Nullable Home home, TabletImage image, long logPosition, boolean logIsShort) {}
+    record Seen(
+            TableDefinition definition, @Nullable Home home, TabletImage image, long logPosition, boolean logIsShort) {}
 
     /** A table, and the states of its home and of its other tablets that it was put together from. */
     private record Fitted(TableImage image, Seen home, Map<TabletRef, Seen> others) {}
@@ -158,7 +159,8 @@ final class Cohort {
     /** Returns whether it has put a later state of the input in place of the one that it had. */
     private boolean advanceInputOf(CursorAhead cursor, TabletHistory passed) {
         Fitted input = Objects.requireNonNull(fitted.get(cursor.input()));
-        Optional<Seen> home = passed.firstReaching(input.home, Position.allIn(cursor.cursor()).getFirst())
+        Optional<Seen> home = passed.firstReaching(
+                        input.home, Position.allIn(cursor.cursor()).getFirst())
                 .filter(later -> later.logPosition > input.home.logPosition);
         if (home.isEmpty()) {
             return false;
@@ -363,11 +365,10 @@ final class Cohort {
         }
         var image = new TableImage(table, home.base(), tablets);
         // A restore that is only under way is no damage, and must not fail a backup.
-        TableImage trusted =
-                remnants.stream().anyMatch(TornRestore.Remnant::harmed)
-                        ? image.despite(new TornRestore(
-                                first.definition, image.hasBase(), first.image.transactions(), remnants))
-                        : image;
+        TableImage trusted = remnants.stream().anyMatch(TornRestore.Remnant::harmed)
+                ? image.despite(
+                        new TornRestore(first.definition, image.hasBase(), first.image.transactions(), remnants))
+                : image;
         fitted.put(table.name(), new Fitted(trusted, first, others));
         return true;
     }

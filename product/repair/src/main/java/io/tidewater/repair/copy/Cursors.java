@@ -1,20 +1,20 @@
 package io.tidewater.repair.copy;
 
-import java.util.TreeSet;
-import java.util.ArrayDeque;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.shard.state.Tablet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** After a restore or a loss, a job's output can be ahead of its input. This finds such cursors. Thread-safe. */
@@ -59,7 +59,8 @@ public final class Cursors {
         Timeline.Span own = null;
         for (Timeline.Span span : base.numbered(1).ended().reversed()) {
             own = span.offset() > 0 ? span : own;
-            boolean isLast = !base.timeline().ended().isEmpty() && span.id() == base.timeline().ended().getLast().id();
+            boolean isLast = !base.timeline().ended().isEmpty()
+                    && span.id() == base.timeline().ended().getLast().id();
             timelines.put(span.id(), new Kept(table, span, (own == null ? span : own).last(), isLast));
         }
     }
@@ -77,7 +78,8 @@ public final class Cursors {
 
     /** Whether a restore of this base table would have the rows up to that position. */
     static boolean reaches(TableDefinition table, BaseTable base, Position position) {
-        return base.on(base.timeline().restoredFrom(table)).numbered(1).ended().stream().anyMatch(span -> span.holds(position));
+        return base.on(base.timeline().restoredFrom(table)).numbered(1).ended().stream()
+                .anyMatch(span -> span.holds(position));
     }
 
     /** Whether a later state of the cursor's input may reach it. None can if a restore or a loss has ended that timeline. */

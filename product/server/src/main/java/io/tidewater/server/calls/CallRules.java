@@ -1,8 +1,5 @@
 package io.tidewater.server.calls;
 
-import java.util.Optional;
-import java.util.Objects;
-import io.tidewater.api.table.SchemaStep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.Limits;
@@ -10,6 +7,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
@@ -18,6 +16,8 @@ import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -84,6 +84,7 @@ public final class CallRules {
             case Call.DeleteRows delete -> {
                 delete(delete.id(), delete.where());
                 tableId(delete.tableId());
+                text("damaged_file", delete.damagedFile(), MAX_CHANGE_TEXT);
                 within("schema_id", delete.schemaId(), 0, Integer.MAX_VALUE);
                 within("wait_millis", delete.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
             }

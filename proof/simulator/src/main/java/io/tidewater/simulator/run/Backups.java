@@ -1,6 +1,5 @@
 package io.tidewater.simulator.run;
 
-import java.util.function.UnaryOperator;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -44,11 +43,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 
 /**
  * An operator who keeps backing the cluster up, and restoring that backup or the running cluster itself. Runs are killed
@@ -126,10 +125,14 @@ public final class Backups {
     private void restoreEveryRun(Ending ending) {
         Host host = mortalHost("list");
         var store = new RetryingStore(vault.seenFrom(host), host);
-        var backup = (BackupSource) ending.await("a list of runs", BackupSource.open(store, workshopOn(host, store))).orElseThrow();
+        var backup = (BackupSource) ending.await("a list of runs", BackupSource.open(store, workshopOn(host, store)))
+                .orElseThrow();
         for (Runs.Run kept : backup.keptRuns()) {
             world.coverage().count("restored a chosen run");
-            ending.await("a restore", new Restoring(false).run(mortalHost("restore"), last -> ((BackupSource) last).chosen(kept.number())));
+            ending.await(
+                    "a restore",
+                    new Restoring(false)
+                            .run(mortalHost("restore"), last -> ((BackupSource) last).chosen(kept.number())));
         }
     }
 
@@ -146,7 +149,10 @@ public final class Backups {
                 return;
             }
             if (dice.chance(0.7)) {
-                backUp(mortalHost("backup"), KEEPING.get(++runsBegun % KEEPING.size()), KEEPING.get(runsBegun / 2 % KEEPING.size()));
+                backUp(
+                        mortalHost("backup"),
+                        KEEPING.get(++runsBegun % KEEPING.size()),
+                        KEEPING.get(runsBegun / 2 % KEEPING.size()));
             } else if (newestFinishedMillis > 0 || dice.chance(0.3)) {
                 new Restoring(newestFinishedMillis == 0 || dice.chance(0.2)).keepTrying();
             }

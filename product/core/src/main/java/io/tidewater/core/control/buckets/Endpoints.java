@@ -1,8 +1,8 @@
 package io.tidewater.core.control.buckets;
 
-import io.tidewater.api.error.TidewaterException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.Copies;
@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +90,8 @@ public final class Endpoints {
     private boolean areNamedBy(String movedTo) {
         List<String> named = List.of(movedTo.split(",", -1));
         return IntStream.range(0, places.size())
-                .allMatch(number -> trimmed(places.get(number)).equals(trimmed(named.get(Math.min(number, named.size() - 1)))));
+                .allMatch(number ->
+                        trimmed(places.get(number)).equals(trimmed(named.get(Math.min(number, named.size() - 1)))));
     }
 
     private static String trimmed(String url) {
@@ -102,7 +102,8 @@ public final class Endpoints {
     private List<List<List<String>>> readRecords() {
         return ask(number -> buckets.get(number).firstKeys(folderIn(number)), PATIENCE).stream()
                 .map(keys -> keys.stream()
-                        .map(key -> List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
+                        .map(key ->
+                                List.of(key.substring(key.lastIndexOf('/') + 1).split("-", -1)))
                         .filter(earlier -> earlier.size() == hashes.size())
                         .toList())
                 .toList();
@@ -131,8 +132,11 @@ public final class Endpoints {
             for (CopiedBucket.Numbered bucket : numbered()) {
                 if (!unmoved.contains(bucket)
                         && watched.add(bucket.number())
-                        && !(CopiedBucket.seesNodeInBoth(unmoved.getFirst(), bucket, WATCH) && Echo.isHeard(unmoved.getFirst(), bucket))) {
-                    throw refusal(bucket, "another endpoint, beside other buckets that are still where they were. Give all the originals");
+                        && !(CopiedBucket.seesNodeInBoth(unmoved.getFirst(), bucket, WATCH)
+                                && Echo.isHeard(unmoved.getFirst(), bucket))) {
+                    throw refusal(
+                            bucket,
+                            "another endpoint, beside other buckets that are still where they were. Give all the originals");
                 }
             }
         }
@@ -141,7 +145,8 @@ public final class Endpoints {
     /** Where every bucket is at a new endpoint, each must be heard from in the next. */
     private void requireKnownRoute(List<List<List<String>>> records) {
         List<List<String>> known = records.stream().flatMap(List::stream).toList();
-        if (known.isEmpty() || known.stream().anyMatch(earlier -> !unmovedSince(earlier).isEmpty())) {
+        if (known.isEmpty()
+                || known.stream().anyMatch(earlier -> !unmovedSince(earlier).isEmpty())) {
             return;
         }
         List<CopiedBucket.Numbered> all = numbered();
@@ -149,7 +154,9 @@ public final class Endpoints {
                 .map(bucket -> CompletableFuture.runAsync(
                         () -> {
                             if (!Echo.isHeard(all.get((bucket.number() + 1) % all.size()), bucket)) {
-                                throw refusal(bucket, "other endpoints, and its clients would take a copy for it. To run a copy, make one with `tidewater restore`");
+                                throw refusal(
+                                        bucket,
+                                        "other endpoints, and its clients would take a copy for it. To run a copy, make one with `tidewater restore`");
                             }
                         },
                         Thread::startVirtualThread))

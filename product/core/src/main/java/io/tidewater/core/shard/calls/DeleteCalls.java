@@ -242,7 +242,7 @@ public final class DeleteCalls {
                                     () -> find(home, call)
                                             .map(SavedCut::isPublished)
                                             .orElse(true))
-                            .thenCompose(_ -> remove(Removal.of(filter))));
+                            .thenCompose(_ -> remove(Removal.of(filter).givingUp(call.damagedFile()))));
         }
 
         private CompletableFuture<Long> remove(Removal matching) {

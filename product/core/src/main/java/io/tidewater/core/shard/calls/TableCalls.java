@@ -1,10 +1,10 @@
 package io.tidewater.core.shard.calls;
 
-import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Retention;
+import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.TableRules;

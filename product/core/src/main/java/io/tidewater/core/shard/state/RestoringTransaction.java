@@ -68,7 +68,8 @@ public final class RestoringTransaction {
         if (isNamed(name) && home.definition().rules().restoring() == null) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
-                    "\"" + PREFIX + "\" and a UUID is the name of a table's restore. Give the transaction another name");
+                    "\"" + PREFIX
+                            + "\" and a UUID is the name of a table's restore. Give the transaction another name");
         }
     }
 

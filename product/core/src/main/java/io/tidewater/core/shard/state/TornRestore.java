@@ -1,12 +1,10 @@
 package io.tidewater.core.shard.state;
 
-import io.tidewater.api.table.KeyState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

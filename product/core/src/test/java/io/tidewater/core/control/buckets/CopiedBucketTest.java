@@ -1,12 +1,12 @@
 package io.tidewater.core.control.buckets;
 
-import io.tidewater.store.BlockingBucket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.HeartbeatCopies;
 import io.tidewater.core.format.Keys;
+import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import java.io.IOException;
@@ -99,14 +99,16 @@ class CopiedBucketTest {
         var moved = new Endpoints(
                 List.of(before(live.get(0), () -> false), backups.get(1), live.get(2)), at("a", "b", "a"));
 
-        assertThatThrownBy(() -> moved.admit("http://a.invalid,http://b.invalid,http://a.invalid")).hasMessageContaining("cannot use the store s3://lake-0");
+        assertThatThrownBy(() -> moved.admit("http://a.invalid,http://b.invalid,http://a.invalid"))
+                .hasMessageContaining("cannot use the store s3://lake-0");
     }
 
     @Test
     void theLastBucketAloneShowsThatTheOthersHaveMoved() {
         var former = new Endpoints(live, at("a", "a", "a"));
         former.admit("");
-        new Endpoints(List.of(backups.get(0), backups.get(1), live.get(2)), at("b", "b", "a")).admit("http://b.invalid,http://b.invalid,http://a.invalid");
+        new Endpoints(List.of(backups.get(0), backups.get(1), live.get(2)), at("b", "b", "a"))
+                .admit("http://b.invalid,http://b.invalid,http://a.invalid");
 
         assertThatThrownBy(former::requireUnmixed).hasMessageContaining("is a copy, or has moved");
     }
@@ -121,7 +123,8 @@ class CopiedBucketTest {
             other.admit("");
         }
 
-        assertThat(new BlockingBucket(live.getFirst()).firstKeys("mirrors/0/endpoints/")).hasSize(2);
+        assertThat(new BlockingBucket(live.getFirst()).firstKeys("mirrors/0/endpoints/"))
+                .hasSize(2);
         other.admit("");
         usual.admit("");
     }
