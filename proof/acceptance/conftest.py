@@ -6,7 +6,7 @@ import pytest
 from tidewater._write._outbox import Outbox
 
 from frail import FrailCluster
-from harness import LAUNCHER, MINIO, DevCluster, MinioCluster
+from harness import CLEAN_ENV, LAUNCHER, MINIO, SHORT_LIVED_JVM, DevCluster, MinioCluster
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -22,6 +22,11 @@ def pytest_sessionfinish() -> None:
 @pytest.fixture(scope="session", autouse=True)
 def built():
     subprocess.run([LAUNCHER, "--version"], check=True)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def jvm_flags(request: pytest.FixtureRequest) -> None:
+    CLEAN_ENV["TIDEWATER_JAVA_OPTS"] = "" if getattr(request.module, "DEPLOYED_JVM", False) else SHORT_LIVED_JVM
 
 
 def running(cluster):

@@ -261,7 +261,8 @@ class FrailCluster(Cluster):
 
     def launch(self, role: str, *arguments: object) -> subprocess.Popen:
         # The count of processors fixes the size of the pools, and so how many requests are decoded at once.
-        options = {"TIDEWATER_JAVA_OPTS": f"-Xmx{self.heap_mib}m -XX:ActiveProcessorCount=8"}
+        usual = CLEAN_ENV.get("TIDEWATER_JAVA_OPTS", "")
+        options = {"TIDEWATER_JAVA_OPTS": f"{usual} -Xmx{self.heap_mib}m -XX:ActiveProcessorCount=8"}
         with (self.directory / f"{role}.log").open("ab") as log:
             command = [self.launcher, role, *map(str, arguments)]
             return subprocess.Popen(command, env={**CLEAN_ENV, **self.env, **options}, stdout=log, stderr=log)

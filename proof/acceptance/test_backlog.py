@@ -9,6 +9,8 @@ from flood import COLUMNS, flooding, other_tables_carry_on
 from frail import FrailCluster, StoreRequest, behave
 from harness import PATIENCE_S, wait_until
 
+DEPLOYED_JVM = True
+
 
 def test_a_stalled_pool(frail: FrailCluster) -> None:
     frail.start_nodes("--workers", "2", "--overlap-commits", "false", "--node-backlog", "128MiB")

@@ -15,6 +15,8 @@ import pytest
 from frail import FrailCluster, StoreRequest
 from harness import PATIENCE_S, wait_until
 
+DEPLOYED_JVM = True
+
 READERS = 20
 
 

@@ -18,6 +18,8 @@ from repairs import stop_nodes
 from test_backup import connect
 from test_removing_rows import ORDERS, Shop, ids
 
+DEPLOYED_JVM = True
+
 Row = dict[str, Any]
 
 # Every age is weeks from every retention, so neither the clock nor a day's grace decides what expires.

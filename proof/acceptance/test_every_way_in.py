@@ -23,6 +23,8 @@ import tidewater
 from conftest import running
 from harness import CLEAN_ENV, CLIENT_JAR, JDK_17, Cluster, DevCluster
 
+DEPLOYED_JVM = True
+
 CHANGES = ["add", "widen", "rename", "swap", "drop", "replace"]
 
 # Sends a row, and gives "ok" or an error's code.

@@ -10,6 +10,8 @@ from pathlib import Path
 
 from harness import CLEAN_ENV, CLIENT_JAR, JDK_17, LAUNCHER, ROOT, SPARK_ENV, VERSION, DevCluster, iceberg_jars
 
+DEPLOYED_JVM = True
+
 SEPARATOR = "--- next step"
 
 

@@ -12,6 +12,8 @@ import pytest
 
 from harness import ROOT, DevCluster, MinioCluster
 
+DEPLOYED_JVM = True
+
 # flights-3m.parquet and airports.csv from the vega-datasets package, kept beside the checkout because of their size.
 REAL_DATA = ROOT.parent / "shared" / "data"
 

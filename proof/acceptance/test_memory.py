@@ -11,6 +11,8 @@ import pytest
 
 from harness import PATIENCE_S, DevCluster
 
+DEPLOYED_JVM = True
+
 
 @pytest.fixture
 def url(tmp_path, request) -> Iterator[str]:

@@ -12,6 +12,8 @@ from releases import LAST, release
 from repairs import NO_PACKS, TABLE, Writer, notes, stop_nodes
 from steady_load import steady_load
 
+DEPLOYED_JVM = True
+
 # The level rises after 50 of these.
 QUICKER = "--failure-timeout=500ms"
 

@@ -7,6 +7,8 @@ from urllib.parse import urlsplit
 
 from frail import FrailCluster
 
+DEPLOYED_JVM = True
+
 
 def test_connections_that_each_hold_a_long_url_do_not_end_a_node(frail: FrailCluster) -> None:
     _, descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)

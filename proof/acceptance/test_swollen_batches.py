@@ -8,6 +8,8 @@ import pytest
 from flood import PADDING, ROWS_PER_MIB, other_tables_carry_on
 from frail import FrailCluster
 
+DEPLOYED_JVM = True
+
 
 def tiny_arrow(mebibytes: int) -> bytes:
     text = pa.DictionaryArray.from_arrays(pa.array([0] * mebibytes * ROWS_PER_MIB, pa.int8()), PADDING[:1])

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +54,7 @@ public final class DevCommand extends Action {
 
     @Override
     public Exit run(Terminal terminal) throws IOException {
-        var cluster = new LocalCluster(options());
+        var cluster = new LocalCluster(options().withNodeJvmFlags(javaOptions(terminal)));
         var supervisor = new Supervisor(cluster, terminal::note);
         Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
         terminal.note("Starting the blob service and " + Words.counted(nodes, "node") + " in " + cluster.dir());
@@ -80,6 +82,14 @@ public final class DevCommand extends Action {
         } catch (IllegalArgumentException e) {
             throw badUsage(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** The launcher gave these flags to this JVM, and the nodes should have them too. */
+    private static List<String> javaOptions(Terminal terminal) {
+        return terminal.variable("TIDEWATER_JAVA_OPTS").stream()
+                .flatMap(Pattern.compile("\\s+")::splitAsStream)
+                .filter(flag -> !flag.isEmpty())
+                .toList();
     }
 
     private static String exports(Map<String, String> variables) {
