@@ -6,18 +6,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Metrics;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Supplies the statistics that a file cannot have: those of columns that were added after it was written, which are null in
- * all its rows. Without them, a filter on a new column would open every older file. Not thread-safe.
+ * all its rows. Without them, a filter on a new column would open every older file. Thread-safe.
  */
 final class LaterColumns {
     private final TableSpecs specs;
     private final Set<Integer> filteredIds;
-    private final Map<Integer, List<Integer>> laterBySchema = new HashMap<>();
+    private final Map<Integer, List<Integer>> laterBySchema = new ConcurrentHashMap<>();
 
     /** @param filteredIds the ids of the fields that a filter tests */
     LaterColumns(TableSpecs specs, Set<Integer> filteredIds) {

@@ -7,9 +7,9 @@ import io.tidewater.lake.iceberg.TableSpecs;
 import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.RowGroupReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -24,13 +24,13 @@ import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.jspecify.annotations.Nullable;
 
-/** Says which manifests, files and row groups may hold a row that passes a filter and is new enough. Not thread-safe. */
+/** Says which manifests, files and row groups may hold a row that passes a filter and is new enough. Thread-safe. */
 public final class Pruner {
     private final long since;
     private final boolean filtered;
     private final TableSpecs specs;
     private final Expression rows;
-    private final Map<Integer, Tests> bySpec = new HashMap<>();
+    private final Map<Integer, Tests> bySpec = new ConcurrentHashMap<>();
     private final InclusiveMetricsEvaluator statistics;
     private final InclusiveMetricsEvaluator failing;
     private final LaterColumns laterColumns;
