@@ -29,6 +29,12 @@ A copy of a staging call that came after its commit was forgotten staged the par
 The stamp is a hash of when each batch was staged. A late copy is staged at another time, answers to no name, and expires as garbage. Nodes give stamps from level 5, since
 an owner of 0.4 would not find the stamped id. A part that a client of 0.4 stages has no stamp, and keeps the old limit of an hour.
 
+## A batch names its schema
+
+After `accept-loss`, a schema's id can pass to other columns. Every token is fenced then, but a task's part has none, so its native rows could fill the wrong column. The Java client guarded against
+that by reading the table again after each part, which a hand-made client would not think of. A part's batch now carries a hash of its schema, the owner compares it, and version 2 demands it.
+Batches of streams and commits do not carry it, since their tokens already prove as much. The second reading stays only for parts without a stamp, whose owner may run 0.4, so each part takes one call fewer.
+
 ## Handles
 
 A handle without a schema, which only 0.3 made, was read by the first schema's names over HTTP, and put values in a renamed column. Guessing is safe only while no name has

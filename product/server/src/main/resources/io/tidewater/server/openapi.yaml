@@ -793,6 +793,7 @@ components:
         cursor: {type: string}
         format: {enum: [native, native_doubles, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
+        schema_hash: {type: integer, format: int64, description: "For a part's batch, as the table's description gave it. It is refused if schema_id now means another schema."}
         purpose: {enum: [commit, part, post], description: "For a transaction's rows, or a post, whose key is the cursor. Absent for a stream's batch."}
     FindKeyCall:
       type: object
@@ -1026,6 +1027,7 @@ components:
         definition: {$ref: '#/components/schemas/TableDefinition'}
         base: {$ref: '#/components/schemas/BaseTable'}
         receipt: {$ref: '#/components/schemas/Receipt'}
+        schema_hash: {type: integer, format: int64, description: Of the last schema.}
     StatsReply:
       type: object
       required: [result, rows, bytes, files, activity]

@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
@@ -25,6 +30,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -196,6 +203,34 @@ class ConnectionTest {
             assertThat(reply).isEqualTo(version.isEmpty() ? unverified : unverified.asFailure());
             assertThat(job.hello.protocol()).isEqualTo(version.isEmpty() ? null : 2);
             assertThat(ProtocolVersion.fromNode(reply)).isEqualTo(unverified);
+        }
+    }
+
+    @Test
+    void aPartsNativeBatchIsStagedOnlyIfItNamesItsSchemasHash() throws InterruptedException {
+        try (var job = new Job("web.hashed")) {
+            var table = TableName.parse("web.hashed");
+            job.send(new Frame.Request(2, new Call.DescribeTable(table)));
+            TableDefinition read = ((Reply.Table) ((Frame.Answer) job.next()).reply()).definition();
+            long hash = http.get("/v1/tables/" + table).ok().path("schema_hash").asLong();
+            byte[] rows = BatchCodec.encode(RowBatch.empty(read.schema()));
+            var outcomes = new ArrayList<Object>();
+
+            for (Long named :
+                    Arrays.asList(null, Schema.parse("id long, email string").hash(), hash)) {
+                var part = new AppendKind.PartBatch(read.id(), 0, 0, named);
+                job.send(
+                        new Frame.Bind(1, Call.Append.of(table, read.id(), 0, part, 0, RowFormat.NATIVE, new byte[0])));
+                job.send(new Frame.Append(3, 1, 0, 0, null, rows));
+                Reply reply = ((Frame.Answer) job.next()).reply();
+                outcomes.add(reply instanceof Reply.Failure refused ? refused.code() : reply);
+            }
+
+            assertThat(outcomes)
+                    .containsExactly(ErrorCode.BAD_REQUEST, ErrorCode.SCHEMA_CONFLICT, new Reply.Appended(0));
+            assertThat(Schema.parse("id long not null, tags list<string>").hash())
+                    .as("the same in every release")
+                    .isEqualTo(1188424213L);
         }
     }
 

@@ -5,12 +5,14 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 
 /** A table's columns. On the wire it is Iceberg's schema JSON, and {@code toString} is the inverse of {@link #parse}. */
 public record Schema(List<Field> fields) {
@@ -247,6 +249,16 @@ public record Schema(List<Field> fields) {
     @Override
     public String toString() {
         return SchemaSyntax.format(fields);
+    }
+
+    /**
+     * Tells this schema from another that has been given the same id, as can happen after an accepted loss. Clients and nodes of different
+     * releases compare it, so it must not change.
+     */
+    public long hash() {
+        var crc = new CRC32();
+        crc.update(toString().getBytes(StandardCharsets.UTF_8));
+        return crc.getValue();
     }
 
     private static int highestId(List<Field> fields) {

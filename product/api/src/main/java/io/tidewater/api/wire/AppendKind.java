@@ -32,8 +32,13 @@ public sealed interface AppendKind {
      *
      * @param holder the token of the only holder who may commit the part, or 0 if any may
      * @param index counts the part's batches from 0
+     * @param schemaHash the hash of the schema that the sender means by its id. An accepted loss fences every token, but a part may have none
      */
-    record PartBatch(String partId, long holder, long index) implements AppendKind {}
+    record PartBatch(
+            String partId,
+            long holder,
+            long index,
+            @Nullable Long schemaHash) implements AppendKind {}
 
     /**
      * Rows of no stream. With a key they are stored once, at that key's tablet. Without one, any tablet recognises a repeat by its

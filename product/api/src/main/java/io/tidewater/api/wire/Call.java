@@ -279,7 +279,8 @@ public sealed interface Call<R extends Reply> {
             @Nullable String cursor,
             RowFormat format,
             byte[] rows,
-            @Nullable Purpose purpose)
+            @Nullable Purpose purpose,
+            @Nullable Long schemaHash)
             implements ToTablet<Reply.Appended> {
         /** Says on the wire which {@link AppendKind} this is. */
         public enum Purpose {
@@ -306,7 +307,7 @@ public sealed interface Call<R extends Reply> {
                 @Nullable String cursor,
                 RowFormat format,
                 byte[] rows) {
-            this(table, tableId, tablet, stream, token, offset, sequence, schemaId, cursor, format, rows, null);
+            this(table, tableId, tablet, stream, token, offset, sequence, schemaId, cursor, format, rows, null, null);
         }
 
         public static Append of(
@@ -330,7 +331,8 @@ public sealed interface Call<R extends Reply> {
                         commit.cursor(),
                         format,
                         rows,
-                        Purpose.COMMIT);
+                        Purpose.COMMIT,
+                        null);
             }
             if (kind instanceof AppendKind.PartBatch part) {
                 return new Append(
@@ -345,7 +347,8 @@ public sealed interface Call<R extends Reply> {
                         null,
                         format,
                         rows,
-                        Purpose.PART);
+                        Purpose.PART,
+                        part.schemaHash());
             }
             if (kind instanceof AppendKind.Post post) {
                 return new Append(
@@ -360,7 +363,8 @@ public sealed interface Call<R extends Reply> {
                         post.key(),
                         format,
                         rows,
-                        Purpose.POST);
+                        Purpose.POST,
+                        null);
             }
             var batch = (AppendKind.Batch) kind;
             return new Append(
@@ -384,7 +388,7 @@ public sealed interface Call<R extends Reply> {
             }
             return switch (purpose) {
                 case COMMIT -> new AppendKind.Commit(stream, token, sequence, cursor);
-                case PART -> new AppendKind.PartBatch(stream, token, sequence);
+                case PART -> new AppendKind.PartBatch(stream, token, sequence, schemaHash);
                 case POST -> new AppendKind.Post(stream, sequence, offset, token, cursor);
             };
         }
@@ -392,7 +396,8 @@ public sealed interface Call<R extends Reply> {
         /** The same text or Arrow rows, to be read by another schema's names. */
         public Append inSchema(int other) {
             return new Append(
-                    table, tableId, tablet, stream, token, offset, sequence, other, cursor, format, rows, purpose);
+                    table, tableId, tablet, stream, token, offset, sequence, other, cursor, format, rows, purpose,
+                    null);
         }
 
         /** Another batch of the same writer, schema and format. */
@@ -409,7 +414,8 @@ public sealed interface Call<R extends Reply> {
                     newCursor,
                     format,
                     newRows,
-                    purpose);
+                    purpose,
+                    schemaHash);
         }
     }
 

@@ -68,9 +68,21 @@ public sealed interface Reply {
     @JsonTypeName("done")
     record Done() implements Reply {}
 
-    /** A table and the current version of its base table. */
+    /**
+     * A table and the current version of its base table.
+     *
+     * @param schemaHash of the last schema, so that a client in another language need not work it out. A node of 0.4 leaves it out
+     */
     @JsonTypeName("table")
-    record Table(TableDefinition definition, BaseTable base, Receipt receipt) implements Reply {}
+    record Table(
+            TableDefinition definition,
+            BaseTable base,
+            Receipt receipt,
+            @Nullable Long schemaHash) implements Reply {
+        public Table(TableDefinition definition, BaseTable base, Receipt receipt) {
+            this(definition, base, receipt, definition.schema().hash());
+        }
+    }
 
     /**
      * A table's size and activity.

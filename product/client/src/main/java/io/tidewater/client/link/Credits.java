@@ -23,7 +23,8 @@ final class Credits {
             long token,
             int schemaId,
             RowFormat format,
-            Call.Append.@Nullable Purpose purpose) {
+            Call.Append.@Nullable Purpose purpose,
+            @Nullable Long schemaHash) {
         // A record's own are slow until the JVM has fully compiled them, and would read every string.
         @Override
         public boolean equals(@Nullable Object object) {
@@ -33,6 +34,7 @@ final class Credits {
                     && schemaId == other.schemaId
                     && format == other.format
                     && purpose == other.purpose
+                    && Objects.equals(schemaHash, other.schemaHash)
                     && Objects.equals(tableId, other.tableId)
                     && Objects.equals(stream, other.stream)
                     && Objects.equals(table, other.table);
@@ -44,7 +46,7 @@ final class Credits {
         }
 
         Key in(RowFormat other) {
-            return new Key(table, tableId, tablet, stream, token, schemaId, other, purpose);
+            return new Key(table, tableId, tablet, stream, token, schemaId, other, purpose, schemaHash);
         }
     }
 
@@ -102,7 +104,8 @@ final class Credits {
                 append.token(),
                 append.schemaId(),
                 append.format(),
-                append.purpose());
+                append.purpose(),
+                append.schemaHash());
         Stream stream = streams.get(key);
         if (stream == null) {
             stream = bind(outgoing, key);
@@ -205,7 +208,8 @@ final class Credits {
                 null,
                 key.format,
                 new byte[0],
-                key.purpose);
+                key.purpose,
+                key.schemaHash);
         if (!writer.write(outgoing, new Frame.Bind(stream.number, shared))) {
             return null;
         }

@@ -114,7 +114,7 @@ public final class PartWriter {
                                 .map(batch -> operation.adopt(batch))
                                 .toList())
                         .thenAccept(replies -> replies.forEach(this::addStamp))
-                        .thenCompose(done -> confirmHistory(operation, table, token))
+                        .thenCompose(done -> confirmHistory(operation, table, token != 0 || stamps != null))
                         .thenApply(done -> stamps == null ? part : part.stamped(stamps)));
     }
 
@@ -123,11 +123,11 @@ public final class PartWriter {
     }
 
     /**
-     * Batches name their schema by its number, and an accepted loss can give that to another. It fences holders and forgets staged
-     * parts, which leaves a part without a holder that is sent afterwards. So once that is stored, the table is read again.
+     * An accepted loss can give a schema's id to another schema, and a node of release 0.4 does not compare their hashes. So unless the part
+     * is {@code safe}, because the loss would fence its holder or a newer node has stamped it, this reads the table again.
      */
-    static CompletableFuture<Void> confirmHistory(Caller caller, TableDefinition read, long token) {
-        return token != 0 || read.schemaId() == 0
+    static CompletableFuture<Void> confirmHistory(Caller caller, TableDefinition read, boolean safe) {
+        return safe || read.schemaId() == 0
                 ? Futures.done()
                 : caller.call(new Call.DescribeTable(read.name()))
                         .thenAccept(now -> requireSameHistory(read, now.definition()));

@@ -87,7 +87,8 @@ public final class Transactions {
                 caller,
                 operation -> operation
                         .call(batchOfPart(table, id, token, 0, table.schemaId(), format, rows))
-                        .thenCompose(stored -> PartWriter.confirmHistory(operation, table, token)
+                        .thenCompose(stored -> PartWriter.confirmHistory(
+                                        operation, table, token != 0 || stored.stamp() != null)
                                 .thenApply(done -> new Part(id, stored.nextOffset() == 0 ? 0 : 1)
                                         .stamped(Objects.requireNonNullElse(stored.stamp(), 0L)))));
     }
@@ -145,7 +146,14 @@ public final class Transactions {
     static Call.Append batchOfPart(
             TableDefinition table, String id, long token, int index, int schemaId, RowFormat format, byte[] rows) {
         return Call.Append.of(
-                table.name(), table.id(), 0, new AppendKind.PartBatch(id, token, index), schemaId, format, rows);
+                table.name(),
+                table.id(),
+                0,
+                new AppendKind.PartBatch(
+                        id, token, index, table.schemas().get(schemaId).hash()),
+                schemaId,
+                format,
+                rows);
     }
 
     /** {@code table} is later than {@code opening} if the writer has brought columns. */

@@ -2,7 +2,10 @@ package io.tidewater.protocol.frame;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.wire.AppendKind;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +16,15 @@ public enum ProtocolVersion {
     /** Acknowledges a batch whose place is taken even if it cannot compare the rows, and marks that reply as unverified. */
     V1,
 
-    /** Acknowledges only what is proved to be stored. */
+    /** Acknowledges only what is proved to be stored, and has each part's native batch name the hash of its schema. */
     V2;
 
     public static final String HEADER = "Tidewater-Protocol";
     public static final ProtocolVersion NEWEST = V2;
+
+    private static final Reply.Failure NO_SCHEMA_HASH = Reply.Failure.of(
+            ErrorCode.BAD_REQUEST,
+            "a part's batch in the native encoding needs schema_hash, as describing the table gave it");
 
     public int number() {
         return ordinal() + 1;
@@ -33,6 +40,24 @@ public enum ProtocolVersion {
                     ErrorCode.BAD_REQUEST, HEADER + " must be a version's number, such as " + NEWEST.number());
         }
         return values()[Math.min(Integer.parseInt(header), NEWEST.number()) - 1];
+    }
+
+    /** The frame, or its refusal if a client of this version may not send it. A peer relays calls of every version, so it is not asked. */
+    public Frame fromClient(Frame frame) {
+        if (this != V1 && frame instanceof Frame.Bind bind && lacksSchemaHash(bind.shared())) {
+            return new Frame.Invalid(bind.stream(), true, NO_SCHEMA_HASH);
+        }
+        if (this != V1 && frame instanceof Frame.Request request && lacksSchemaHash(request.call())) {
+            return new Frame.Invalid(request.id(), false, NO_SCHEMA_HASH);
+        }
+        return frame;
+    }
+
+    private static boolean lacksSchemaHash(Call<?> call) {
+        return call instanceof Call.Append append
+                && append.kind() instanceof AppendKind.PartBatch part
+                && part.schemaHash() == null
+                && (append.format() == RowFormat.NATIVE || append.format() == RowFormat.NATIVE_DOUBLES);
     }
 
     /** The frame as a client of this version must get it. */

@@ -40,6 +40,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     private final FrameCodec codec;
     private final ProtocolVersion version;
+    private final boolean ofPeer;
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
@@ -52,10 +53,16 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private long heardNanos = System.nanoTime();
     private int waiting;
 
-    ClientSocket(FrameCodec codec, ProtocolVersion version, Sessions.Port port, Function<Pipe, Session> opener) {
+    ClientSocket(
+            FrameCodec codec,
+            ProtocolVersion version,
+            boolean ofPeer,
+            Sessions.Port port,
+            Function<Pipe, Session> opener) {
         super(codec, true);
         this.codec = codec;
         this.version = version;
+        this.ofPeer = ofPeer;
         this.port = port;
         this.opener = opener;
         this.reader = new FrameReader(codec, true, this);
@@ -98,7 +105,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     @Override
     public void receive(Frame frame) {
         if (inLine.isEmpty()) {
-            session().receive(frame);
+            session().receive(checked(frame));
         } else {
             inLine.add(CompletableFuture.completedFuture(frame));
         }
@@ -117,11 +124,15 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
         decoded.whenCompleteAsync((_, _) -> receiveDecoded(), context().executor());
     }
 
+    private Frame checked(Frame frame) {
+        return ofPeer ? frame : version.fromClient(frame);
+    }
+
     private void receiveDecoded() {
         session().beginRead();
         while (!inLine.isEmpty() && inLine.element().isDone()) {
             try {
-                session().receive(inLine.remove().join());
+                session().receive(checked(inLine.remove().join()));
             } catch (RuntimeException noFrame) {
                 hangUp(noFrame);
             }

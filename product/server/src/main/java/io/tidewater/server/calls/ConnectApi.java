@@ -73,7 +73,7 @@ public final class ConnectApi {
         var version = ProtocolVersion.chosenFor(exchange.header(ProtocolVersion.HEADER));
         boolean direct = CallsApi.isDirect(exchange);
         Grant grant = exchange.grant();
-        exchange.upgrade(loop -> new ClientSocket(codec, version, port, pipe -> {
+        exchange.upgrade(loop -> new ClientSocket(codec, version, peer != null, port, pipe -> {
             OfLoop shared = byLoop.computeIfAbsent(loop, this::equip);
             return shared.sessions.open(pipe, services.serviceFor(grant, direct ? null : shared.relay, peer), !direct);
         }));

@@ -53,7 +53,7 @@ final class Pump {
         this.node = node;
         this.supply = supply;
         this.stream = new Call.Append(
-                table.name(), table.id(), 0, STREAM, token, 0, 0, 0, null, RowFormat.NATIVE, new byte[0], null);
+                table.name(), table.id(), 0, STREAM, token, 0, 0, 0, null, RowFormat.NATIVE, new byte[0]);
         this.firstBatch = Math.floorMod(stream.position(), supply.batches.size());
     }
 

@@ -50,6 +50,7 @@ final class AppendDecoder {
      */
     CompletableFuture<LogRecord.Append> decode(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet) {
         List<Schema> known = tablet.definition().schemas();
+        requireSameSchema(call, known);
         OptionalInt first = schemaOfFirstCopy(call, tablet, known);
         if (first.isPresent() && first.getAsInt() != RowChecker.schemaIdFor(call, known)) {
             return inTurn(call, tablet, () -> checkAsRepeat(call, known, first.getAsInt()));
@@ -72,6 +73,19 @@ final class AppendDecoder {
                     .thenCompose(now -> Futures.failed(refusalForWriter(call, now)
                             .map(Outcome.Refused::toException)
                             .orElse(e)));
+        }
+    }
+
+    /** Native rows go by position, so those of a schema that an accepted loss has undone would fill the wrong columns. */
+    private static void requireSameSchema(Call.Append call, List<Schema> known) {
+        if (call.schemaHash() != null
+                && call.schemaId() >= 0
+                && call.schemaId() < known.size()
+                && call.schemaHash() != known.get(call.schemaId()).hash()) {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT,
+                    "schema " + call.schemaId() + " of " + call.table()
+                            + " is not the one that this part was written for, as after an accepted loss: stage it again");
         }
     }
 
