@@ -37,7 +37,10 @@ final class ConnectTypes {
 
     /** Where a schema holds itself, as Avro's and Protobuf's may, the rest is kept as JSON text. */
     private static Type typeOf(Schema schema, Set<Schema> around) {
-        if (!around.add(schema)) {
+        Type meant = DebeziumTypes.typeOf(schema);
+        if (meant != null) {
+            return meant;
+        } else if (!around.add(schema)) {
             return Type.STRING;
         }
         Type type = switch (schema.type()) {
@@ -96,15 +99,20 @@ final class ConnectTypes {
             Schema values = schema == null ? null : schema.valueSchema();
             var entries = new LinkedHashMap<@Nullable Object, @Nullable Object>(2 * map.size());
             map.forEach((key, inner) -> entries.put(valueOf(keys, key), valueOf(values, inner)));
-            if (entries.size() < map.size()) {
-                throw new BadRowException("two keys of a map stand for the same value");
-            }
-            return entries;
+            return requireAll(entries, map);
         } else if (value instanceof Collection<?> list) {
             Schema elements = schema == null ? null : schema.valueSchema();
             return list.stream().map(element -> valueOf(elements, element)).toList();
         }
         return value;
+    }
+
+    /** Gives the converted map, unless two of its keys have become one. */
+    static Map<?, ?> requireAll(Map<?, ?> converted, Map<?, ?> given) {
+        if (converted.size() < given.size()) {
+            throw new BadRowException("two keys of a map stand for the same value");
+        }
+        return converted;
     }
 
     /** Gives the name of an optional field that has its schema's default, or null if there is none. */

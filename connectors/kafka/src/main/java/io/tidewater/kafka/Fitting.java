@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
@@ -85,12 +86,16 @@ final class Fitting {
         }
     }
 
+    @SuppressWarnings("unchecked") // A struct's members keep their names.
     Map<String, ?> valuesOf(Row row) {
+        var values = row.isJson()
+                ? row.values()
+                : (Map<String, ?>) Objects.requireNonNull(DebeziumTypes.read(row.record().valueSchema(), row.values(), names.top(), names));
         boolean decodes = hasBytes && row.isJson();
-        if (names.isEmpty() && !decodes && !hasLeadingZeros(row.values())) {
-            return row.values();
+        if (names.isEmpty() && !decodes && !hasLeadingZeros(values)) {
+            return values;
         }
-        return names.rename(row.values(), (type, value) -> {
+        return names.rename(values, (type, value) -> {
             if (type.kind() == Type.Kind.STRING && value instanceof JsonNumber number && number.hasLeadingZeros()) {
                 return number.spelling();
             }

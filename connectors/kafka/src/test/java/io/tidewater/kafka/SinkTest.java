@@ -617,6 +617,64 @@ class SinkTest extends SinkScenarios {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            int32  | time.Date           | 20516                    |               | 2026-03-04
+            int32  | time.Date           | 20516                    | int           | 20516
+            int64  | time.Timestamp      | -1                       |               | 1969-12-31T23:59:59.999
+            int64  | time.MicroTimestamp | 1772618400123456         |               | 2026-03-04T10:00:00.123456
+            int64  | time.MicroTimestamp | 1772618400123456         | timestamptz   | 2026-03-04T10:00:00.123456Z
+            int64  | time.MicroTimestamp | 1772618400123456         | long          | 1772618400123456
+            int64  | time.NanoTimestamp  | 1772618400123456000      |               | 2026-03-04T10:00:00.123456
+            string | time.ZonedTimestamp | '2026-03-04T11:00+01:00' |               | 2026-03-04T10:00:00Z
+            string | time.ZonedTimestamp | '2026-03-04T11:00+01:00' | string        | 2026-03-04T11:00+01:00
+            int32  | time.Time           | 3600001                  |               | 01:00:00.001
+            int64  | time.MicroTime      | -3020399000001           |               | -838:59:59.000001
+            int64  | time.MicroTime      | 5                        | long          | 5
+            struct | data.VariableScaleDecimal | {'scale': 8, 'value': 'Dw=='} |      | 0.00000015
+            struct | data.VariableScaleDecimal | {'scale': 1, 'value': 'Dw=='} | decimal(9,2) | 1.50
+            """)
+    void debeziumsTypesAreReadAtAnyDepthUnlessTheColumnHoldsTheirPlainForm(
+            String sentAs, String name, String value, String column, String stored) {
+        if (column != null) {
+            client.createTable(table, "id long, v %1$s, deep list<struct<m map<string, %1$s>>>".formatted(column));
+            client.gainColumns(table, true);
+        }
+        String declared = "'type': '%s', 'name': 'io.debezium.%s'".formatted(sentAs, name)
+                + ", 'fields': [{'field': 'scale', 'type': 'int32'}, {'field': 'value', 'type': 'bytes'}]";
+        writeDeclared(
+                "{'field': 'v', %1$s}, {'field': 'deep', 'type': 'array', 'items': {'type': 'struct', 'fields': [{'field': 'm', 'type': 'map', 'keys': {'type': 'string'}, 'values': {%1$s}}]}}, {'field': 'n', 'type': 'int8'}"
+                        .formatted(declared),
+                "'id': 0, 'v': %1$s, 'deep': [{'m': {'k': %1$s}}], 'n': 1".formatted(value));
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().row(0).values())
+                .hasToString("[0, %1$s, [{m={k=%1$s}}], 1]".formatted(stored));
+    }
+
+    @Test
+    void aDebeziumTimeThatNoColumnHoldsIsADeadLetter() {
+        client.createTable(table, "id long, v timestamp");
+        writeDeclared("{'field': 'v', 'type': 'int64', 'name': 'io.debezium.time.Timestamp'}", "'id': 0, 'v': " + Long.MAX_VALUE);
+
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).singleElement().asString().contains("years 1 to 9999");
+    }
+
+    @Test
+    void aDecimalOfVariableScaleStillGoesToAStructThatTheLastReleaseMadeForIt() {
+        client.createTable(table, "id long, v struct<scale int, value binary>");
+        client.gainColumns(table, true);
+        writeDeclared(
+                "{'field': 'n', 'type': 'int8'}, {'field': 'v', 'type': 'struct', 'name': 'io.debezium.data.VariableScaleDecimal',"
+                        + " 'fields': [{'field': 'scale', 'type': 'int32'}, {'field': 'value', 'type': 'bytes'}]}",
+                "'id': 0, 'n': 1, 'v': {'scale': 1, 'value': 'Dw=='}");
+
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().row(0).values()).asString().containsPattern("scale=1, .*, 1]");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "tidewater.url, ftp://127.0.0.1, is not a node's URL",
         "tidewater.url, '', needs a value",
