@@ -32,4 +32,5 @@ A table that a field names, and that was dropped under 0.4, cannot be found so, 
 **Cost.** A reset no longer stores dead letters or skipped records that a table has passed: they are sent again instead. A move to a mirror needs its offsets set, even where MirrorMaker has translated them.
 A task's start lists the streams of every table that its partitions feed. A table that is restored under a running task, and gets no record, waits for the next start.
 
-**Tests.** `ProgressTest` draws restores, resets, sets and elections in any order, and requires every record that no set has excused, once. `test_kafka.py` upgrades from a real 0.4 worker, restores a backup, and deletes records under the sink.
+**Tests.** `ProgressTest` draws restores, resets, sets and elections in any order, and requires every record that no set has excused, once. One of its first 50 seeds found a wrong guess: a skip began at the record's place, so a set just after a reset marked stored rows as skipped, and a later refill left them out. A skip now begins after the highest cursor.
+`test_kafka.py` upgrades from a real 0.4 worker, restores a backup, and deletes records under the sink.

@@ -84,14 +84,15 @@ record OffsetChanges(Inventory inventory, Topics topics) {
                 Math.max(earliest, Math.min(before.floor(), next)),
                 Objects.requireNonNullElse(offset, Progress.NONE),
                 Place.at(next),
-                skipsUpTo(partition, before, next, earliest),
+                skipsUpTo(partition, before.at(before.place(), cursors), next, earliest),
                 cursors);
     }
 
     private static List<Progress.Skip> skipsUpTo(TopicPartition partition, Progress before, long next, long earliest) {
         var skips = new ArrayList<>(before.withoutSkipsFrom(next).skips());
-        long from = before.reached().offset();
-        if (!skips.isEmpty() && skips.get(skips.size() - 1).to() == from) {
+        // Tables are ahead of the place after a reset or a kill. What they have stored must come back in a refill.
+        long from = before.tables().values().stream().mapToLong(Cursor::offset).reduce(before.reached().offset(), Math::max);
+        if (!skips.isEmpty() && skips.get(skips.size() - 1).to() == from && from < next) {
             from = skips.remove(skips.size() - 1).from();
         }
         if (from < next) {

@@ -525,6 +525,23 @@ class ProgressTest extends SinkScenarios {
     }
 
     @Test
+    void anOffsetThatIsSetPastStoredRecordsDoesNotSkipThemInARefill() {
+        topic.writeIds(0, 1);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.writeIds(1, 3);
+        worker().catchUp();
+        topic.writeIds(3, 5);
+        reset();
+        setOffset(4);
+        restore.run();
+
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 1L, 2L, 4L);
+    }
+
+    @Test
     void aResetStoresNoDeadLetterThatATableHasPassed() {
         client.createTable(table, "id long");
         topic.write(Map.of("id", 0, "url", "/"));
