@@ -52,7 +52,7 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
         }
         Schema columns = newColumns(
                         rows,
-                        new Fitting(List.of(new Schema(List.of()))),
+                        new Fitting(null, settings),
                         own -> Optional.of(own).filter(Destination::isWithinLimit))
                 .orElseThrow(
                         () -> new BadRowException("table " + table + " cannot be created from this record's fields"));
@@ -98,7 +98,7 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
 
     private CompletableFuture<StreamWriter> bringColumns(StreamWriter writer, TableDefinition table, List<Row> rows) {
         Optional<Schema> columns = table.rules().gainsColumns()
-                ? newColumns(rows, new Fitting(table.schemas()), own -> gained(table, own))
+                ? newColumns(rows, new Fitting(table, settings), own -> gained(table, own))
                 : Optional.empty();
         if (columns.isEmpty()) {
             return CompletableFuture.completedFuture(writer);

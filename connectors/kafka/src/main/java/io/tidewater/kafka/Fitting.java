@@ -1,5 +1,7 @@
 package io.tidewater.kafka;
 
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.rows.Rounding;
 import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -27,11 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fitting {
     private final FormerNames names;
+    private final Rounding rounding;
     private final boolean hasBytes;
 
-    /** The table's schemas, oldest first. */
-    Fitting(List<Schema> schemas) {
-        names = new FormerNames(schemas);
+    /** Release 0.4 made a float column of a float field, which its producer may since have promoted to a double. */
+    private final boolean guardsFloats;
+
+    /** @param table is null if it is yet to be created */
+    Fitting(@Nullable TableDefinition table, SinkSettings settings) {
+        names = new FormerNames(table == null ? List.of(new Schema(List.of())) : table.schemas());
+        rounding = settings.roundingIn(table);
+        guardsFloats = names.schema().allFields().anyMatch(field -> field.type().equals(Type.FLOAT) && rounding.isGained().test(field.id()));
         hasBytes = names.schema().allFields().anyMatch(field -> field.type().kind() == Type.Kind.BINARY);
     }
 
@@ -43,10 +51,15 @@ final class Fitting {
         });
     }
 
+    RowBatchBuilder builder(Schema schema) {
+        return RowBatch.builder(schema, rounding);
+    }
+
     /** Whether it could be stored once the table had gained these columns. */
     boolean fits(Row row, Schema all) {
         try {
-            RowBatchBuilder alone = RowBatch.builder(all);
+            // Nanoseconds keep no column away, so that their refusal can name the setting that cuts them.
+            RowBatchBuilder alone = RowBatch.builder(all, rounding.cuttingNanoseconds(true));
             alone.addRow(valuesOf(row));
             return alone.sizeBytes() <= TableFeed.MOST_ROW_BYTES;
         } catch (BadRowException misfit) {
@@ -92,17 +105,23 @@ final class Fitting {
                 ? row.values()
                 : (Map<String, ?>) Objects.requireNonNull(DebeziumTypes.read(row.record().valueSchema(), row.values(), names.top(), names));
         boolean decodes = hasBytes && row.isJson();
-        if (names.isEmpty() && !decodes && !hasLeadingZeros(values)) {
+        if (names.isEmpty() && !decodes && !guardsFloats && !hasLeadingZeros(values)) {
             return values;
         }
         return names.rename(values, (type, value) -> {
             if (type.kind() == Type.Kind.STRING && value instanceof JsonNumber number && number.hasLeadingZeros()) {
                 return number.spelling();
+            } else if (guardsFloats && type.equals(Type.FLOAT) && value instanceof Double wide && isRoundedAsFloat(wide)) {
+                throw new BadRowException(wide + " would be rounded: widen the column to double, with tidewater table widen-column");
             }
             return decodes && type.kind() == Type.Kind.BINARY && value instanceof String text
                     ? ValueText.parse(type, text)
                     : value;
         });
+    }
+
+    private static boolean isRoundedAsFloat(double wide) {
+        return Double.compare((float) wide, wide) != 0 && Double.parseDouble(Float.toString((float) wide)) != wide;
     }
 
     private static boolean hasLeadingZeros(@Nullable Object value) {

@@ -5,6 +5,10 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.PartitionTerm;
@@ -35,6 +39,7 @@ final class SinkSettings extends AbstractConfig {
     private static final String CA_FILE = "tidewater.ca.file";
     private static final String PARTITION_BY = "tidewater.create.partition.by";
     private static final String TABLETS = "tidewater.create.tablets";
+    static final String CUT_NANOSECONDS = "tidewater.cut.nanoseconds";
     private static final String FLUSH_MILLIS = "tidewater.flush.ms";
 
     SinkSettings(Map<String, String> given) {
@@ -110,6 +115,7 @@ final class SinkSettings extends AbstractConfig {
                         false,
                         LOW,
                         "Stores a field's default though the converter or a transform may have put it in place of a null.")
+                .define(CUT_NANOSECONDS, ConfigDef.Type.BOOLEAN, false, LOW, "Cuts times to microseconds.")
                 .define(
                         FLUSH_MILLIS,
                         ConfigDef.Type.INT,
@@ -208,6 +214,12 @@ final class SinkSettings extends AbstractConfig {
     /** The stream that takes a partition's records in each table. */
     String streamOf(TopicPartition partition, Source source) {
         return "kafka:" + connector() + ":" + partition + ":" + source.topicId();
+    }
+
+    /** No person chose the types of a table that the sink has created, so even its first columns round nothing. */
+    Rounding roundingIn(@Nullable TableDefinition table) {
+        boolean mayBeOwn = table == null || (creates() && table.rules().gainsColumns());
+        return new Rounding(getBoolean(CUT_NANOSECONDS), mayBeOwn ? id -> true : Objects.requireNonNull(table).rounding().isGained());
     }
 
     boolean creates() {

@@ -36,9 +36,9 @@ final class TableFeed {
         this.writer = writer;
         this.destination = destination;
         this.deadLetters = deadLetters;
-        fitting = new Fitting(writer.table().schemas());
+        fitting = new Fitting(writer.table(), destination.settings());
         fittedSchemaId = writer.table().schemaId();
-        builder = RowBatch.builder(writer.schema());
+        builder = fitting.builder(writer.schema());
         taken = stored();
         cutAt = taken;
     }
@@ -94,7 +94,8 @@ final class TableFeed {
             builder.addRow(fitting.valuesOf(row));
             return Optional.empty();
         } catch (BadRowException bad) {
-            return Optional.of(bad.atRow(-1));
+            String hint = "set " + SinkSettings.CUT_NANOSECONDS + " to true";
+            return Optional.of((bad.isOfNanoseconds() ? bad.withHint(hint) : bad).atRow(-1));
         }
     }
 
@@ -103,12 +104,12 @@ final class TableFeed {
             writer = Waits.await(refitting, "Tidewater");
             refitting = null;
             if (writer.table().schemaId() != fittedSchemaId) {
-                var newest = new Fitting(writer.table().schemas());
+                var newest = new Fitting(writer.table(), destination.settings());
                 fitting.confirmNames(newest);
                 cut(builder.build());
                 fitting = newest;
                 fittedSchemaId = writer.table().schemaId();
-                builder = RowBatch.builder(writer.schema());
+                builder = fitting.builder(writer.schema());
             }
         }
     }

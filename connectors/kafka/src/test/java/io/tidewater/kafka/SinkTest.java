@@ -652,6 +652,44 @@ class SinkTest extends SinkScenarios {
                 .hasToString("[0, %1$s, [{m={k=%1$s}}], 1]".formatted(stored));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPromotedFieldIsRoundedOnlyIntoAFloatThatAPersonChose(boolean madeByTheSink) {
+        client.createTable(table, "id long, lat float");
+        client.gainColumns(table, madeByTheSink);
+        List.of("'id': 0, 'lat': 0.1", "'id': 1, 'lat': 52.52000812")
+                .forEach(payload -> writeDeclared("{'field': 'lat', 'type': 'double'}", payload));
+
+        if (madeByTheSink) {
+            assertThatThrownBy(worker()::catchUp).hasMessageContainingAll("offset 1", "widen-column");
+            client.widenColumn(table, "lat", Type.DOUBLE);
+        }
+        worker().catchUp();
+
+        assertThat(client.scan(table).readAll().rows())
+                .map(row -> String.valueOf(row.get("lat")))
+                .contains(madeByTheSink ? "52.52000812" : "52.520008");
+    }
+
+    @Test
+    void aDoubleThatTheSinkCreatedRoundsNoNumber() {
+        topic.writeJson("{\"id\": 0, \"price\": 0.5}");
+        FakeWorker worker = worker(DEAD_LETTERS).catchUp();
+        topic.writeJson("{\"id\": 1, \"price\": 1234567890123456.78}");
+
+        assertThat(worker.catchUp().deadLetters).singleElement().asString().contains("would be rounded");
+    }
+
+    @Test
+    void nanosecondsAreCutOnlyIfTheConnectorAsks() {
+        writeDeclared("{'field': 'v', 'type': 'int64', 'name': 'io.debezium.time.NanoTimestamp'}", "'id': 0, 'v': 1999");
+
+        assertThatThrownBy(worker()::catchUp).hasMessageContaining(SinkSettings.CUT_NANOSECONDS);
+        worker("tidewater.cut.nanoseconds=true").catchUp();
+
+        assertThat(client.scan(table).readAll().row(0).values()).hasToString("[0, 1970-01-01T00:00:00.000001]");
+    }
+
     @Test
     void aDebeziumTimeThatNoColumnHoldsIsADeadLetter() {
         client.createTable(table, "id long, v timestamp");
