@@ -36,7 +36,8 @@ final class DebeziumTypes {
     private record Meaning(Schema.Type sentAs, Type column, Function<Object, Object> reader) {}
 
     private static final Map<String, Meaning> MEANINGS = Map.of(
-            "io.debezium.time.Date", new Meaning(Schema.Type.INT32, Type.DATE, days -> LocalDate.ofEpochDay((int) days)),
+            "io.debezium.time.Date",
+                    new Meaning(Schema.Type.INT32, Type.DATE, days -> LocalDate.ofEpochDay((int) days)),
             "io.debezium.time.Timestamp", timestamp(ChronoUnit.MILLIS),
             "io.debezium.time.MicroTimestamp", timestamp(ChronoUnit.MICROS),
             "io.debezium.time.NanoTimestamp", timestamp(ChronoUnit.NANOS),
@@ -45,12 +46,16 @@ final class DebeziumTypes {
             "io.debezium.time.MicroTime", timeOfDay(Schema.Type.INT64, ChronoUnit.MICROS, 6),
             "io.debezium.time.NanoTime", timeOfDay(Schema.Type.INT64, ChronoUnit.NANOS, 9),
             // No decimal column holds every scale, so a new one keeps the digits as text.
-            "io.debezium.data.VariableScaleDecimal", new Meaning(Schema.Type.STRUCT, Type.STRING, DebeziumTypes::decimalOf));
+            "io.debezium.data.VariableScaleDecimal",
+                    new Meaning(Schema.Type.STRUCT, Type.STRING, DebeziumTypes::decimalOf));
 
     private DebeziumTypes() {}
 
     private static Meaning timestamp(ChronoUnit unit) {
-        return new Meaning(Schema.Type.INT64, Type.TIMESTAMP, count -> LocalDate.EPOCH.atStartOfDay().plus((long) count, unit));
+        return new Meaning(
+                Schema.Type.INT64,
+                Type.TIMESTAMP,
+                count -> LocalDate.EPOCH.atStartOfDay().plus((long) count, unit));
     }
 
     /** MySQL's times may be negative, and have hundreds of hours. */
@@ -58,13 +63,20 @@ final class DebeziumTypes {
         return new Meaning(sentAs, Type.STRING, count -> {
             Duration given = Duration.of(((Number) count).longValue(), unit);
             Duration time = given.abs();
-            String text = String.format(Locale.ROOT, "%02d:%02d:%02d.%09d", time.toHours(), time.toMinutesPart(), time.toSecondsPart(), time.toNanosPart());
+            String text = String.format(
+                    Locale.ROOT,
+                    "%02d:%02d:%02d.%09d",
+                    time.toHours(),
+                    time.toMinutesPart(),
+                    time.toSecondsPart(),
+                    time.toNanosPart());
             return (given.isNegative() ? "-" : "") + text.substring(0, text.length() - 9 + digits);
         });
     }
 
     private static Object decimalOf(Object struct) {
-        if (((Map<?, ?>) struct).get("value") instanceof byte[] digits && digits.length > 0
+        if (((Map<?, ?>) struct).get("value") instanceof byte[] digits
+                && digits.length > 0
                 && ((Map<?, ?>) struct).get("scale") instanceof Integer scale) {
             var decimal = new BigDecimal(new BigInteger(digits), scale);
             return Math.abs((long) scale) > MOST_PLAIN_SCALE ? decimal.toString() : decimal.toPlainString();
@@ -99,7 +111,9 @@ final class DebeziumTypes {
             return value;
         } else if (value instanceof Collection<?> elements && mayHoldOne(schema.valueSchema())) {
             Field element = type instanceof Type.ListOf list ? list.element() : null;
-            return elements.stream().map(each -> read(schema.valueSchema(), each, element, names)).toList();
+            return elements.stream()
+                    .map(each -> read(schema.valueSchema(), each, element, names))
+                    .toList();
         } else if (value instanceof Map<?, ?> entries && schema.type() == Schema.Type.MAP) {
             Type.MapOf map = type instanceof Type.MapOf own ? own : null;
             var read = new LinkedHashMap<@Nullable Object, @Nullable Object>();
@@ -111,7 +125,9 @@ final class DebeziumTypes {
             Map<Object, @Nullable Object> read = null;
             for (var field : schema.fields()) {
                 if (mayHoldOne(field.schema()) && (column == null || !names.wasDropped(column, field.name()))) {
-                    Field own = column == null ? null : names.find(column, field.name()).orElse(null);
+                    Field own = column == null
+                            ? null
+                            : names.find(column, field.name()).orElse(null);
                     read = Objects.requireNonNullElseGet(read, () -> new LinkedHashMap<>(members));
                     read.put(field.name(), read(field.schema(), members.get(field.name()), own, names));
                 }

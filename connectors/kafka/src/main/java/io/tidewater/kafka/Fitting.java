@@ -1,12 +1,10 @@
 package io.tidewater.kafka;
 
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.rows.Rounding;
-import java.util.Objects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.NewColumns;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.rows.ValueText;
@@ -14,11 +12,13 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.stream.FormerNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,10 @@ final class Fitting {
     Fitting(@Nullable TableDefinition table, SinkSettings settings) {
         names = new FormerNames(table == null ? List.of(new Schema(List.of())) : table.schemas());
         rounding = settings.roundingIn(table);
-        guardsFloats = names.schema().allFields().anyMatch(field -> field.type().equals(Type.FLOAT) && rounding.isGained().test(field.id()));
+        guardsFloats = names.schema()
+                .allFields()
+                .anyMatch(field ->
+                        field.type().equals(Type.FLOAT) && rounding.isGained().test(field.id()));
         hasBytes = names.schema().allFields().anyMatch(field -> field.type().kind() == Type.Kind.BINARY);
     }
 
@@ -103,7 +106,8 @@ final class Fitting {
     Map<String, ?> valuesOf(Row row) {
         var values = row.isJson()
                 ? row.values()
-                : (Map<String, ?>) Objects.requireNonNull(DebeziumTypes.read(row.record().valueSchema(), row.values(), names.top(), names));
+                : (Map<String, ?>) Objects.requireNonNull(
+                        DebeziumTypes.read(row.record().valueSchema(), row.values(), names.top(), names));
         boolean decodes = hasBytes && row.isJson();
         if (names.isEmpty() && !decodes && !guardsFloats && !hasLeadingZeros(values)) {
             return values;
@@ -111,8 +115,12 @@ final class Fitting {
         return names.rename(values, (type, value) -> {
             if (type.kind() == Type.Kind.STRING && value instanceof JsonNumber number && number.hasLeadingZeros()) {
                 return number.spelling();
-            } else if (guardsFloats && type.equals(Type.FLOAT) && value instanceof Double wide && isRoundedAsFloat(wide)) {
-                throw new BadRowException(wide + " would be rounded: widen the column to double, with tidewater table widen-column");
+            } else if (guardsFloats
+                    && type.equals(Type.FLOAT)
+                    && value instanceof Double wide
+                    && isRoundedAsFloat(wide)) {
+                throw new BadRowException(
+                        wide + " would be rounded: widen the column to double, with tidewater table widen-column");
             }
             return decodes && type.kind() == Type.Kind.BINARY && value instanceof String text
                     ? ValueText.parse(type, text)

@@ -91,7 +91,9 @@ record OffsetChanges(Inventory inventory, Topics topics) {
     private static List<Progress.Skip> skipsUpTo(TopicPartition partition, Progress before, long next, long earliest) {
         var skips = new ArrayList<>(before.withoutSkipsFrom(next).skips());
         // Tables are ahead of the place after a reset or a kill. What they have stored must come back in a refill.
-        long from = before.tables().values().stream().mapToLong(Cursor::offset).reduce(before.reached().offset(), Math::max);
+        long from = before.tables().values().stream()
+                .mapToLong(Cursor::offset)
+                .reduce(before.reached().offset(), Math::max);
         if (!skips.isEmpty() && skips.get(skips.size() - 1).to() == from && from < next) {
             from = skips.remove(skips.size() - 1).from();
         }

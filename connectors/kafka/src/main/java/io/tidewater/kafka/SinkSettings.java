@@ -5,25 +5,25 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Range;
 import org.apache.kafka.common.config.ConfigException;
+import org.jspecify.annotations.Nullable;
 
 /** A connector's settings. */
 final class SinkSettings extends AbstractConfig {
@@ -219,7 +219,9 @@ final class SinkSettings extends AbstractConfig {
     /** No person chose the types of a table that the sink has created, so even its first columns round nothing. */
     Rounding roundingIn(@Nullable TableDefinition table) {
         boolean mayBeOwn = table == null || (creates() && table.rules().gainsColumns());
-        return new Rounding(getBoolean(CUT_NANOSECONDS), mayBeOwn ? id -> true : Objects.requireNonNull(table).rounding().isGained());
+        return new Rounding(
+                getBoolean(CUT_NANOSECONDS),
+                mayBeOwn ? id -> true : Objects.requireNonNull(table).rounding().isGained());
     }
 
     boolean creates() {

@@ -682,7 +682,8 @@ class SinkTest extends SinkScenarios {
 
     @Test
     void nanosecondsAreCutOnlyIfTheConnectorAsks() {
-        writeDeclared("{'field': 'v', 'type': 'int64', 'name': 'io.debezium.time.NanoTimestamp'}", "'id': 0, 'v': 1999");
+        writeDeclared(
+                "{'field': 'v', 'type': 'int64', 'name': 'io.debezium.time.NanoTimestamp'}", "'id': 0, 'v': 1999");
 
         assertThatThrownBy(worker()::catchUp).hasMessageContaining(SinkSettings.CUT_NANOSECONDS);
         worker("tidewater.cut.nanoseconds=true").catchUp();
@@ -693,9 +694,14 @@ class SinkTest extends SinkScenarios {
     @Test
     void aDebeziumTimeThatNoColumnHoldsIsADeadLetter() {
         client.createTable(table, "id long, v timestamp");
-        writeDeclared("{'field': 'v', 'type': 'int64', 'name': 'io.debezium.time.Timestamp'}", "'id': 0, 'v': " + Long.MAX_VALUE);
+        writeDeclared(
+                "{'field': 'v', 'type': 'int64', 'name': 'io.debezium.time.Timestamp'}",
+                "'id': 0, 'v': " + Long.MAX_VALUE);
 
-        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters).singleElement().asString().contains("years 1 to 9999");
+        assertThat(worker(DEAD_LETTERS).catchUp().deadLetters)
+                .singleElement()
+                .asString()
+                .contains("years 1 to 9999");
     }
 
     @Test
