@@ -503,13 +503,26 @@ def test_pyiceberg_filters_straight_after_a_widening(
     assert {test: sorted(scan.to_arrow()["id"].to_pylist()) for test, scan in scans.items()} == tests
 
 
+def count_not_ok(receipt: Receipt, column: str) -> int:
+    """PyIceberg's `!=` alone also passes the rows from before a column was added, as docs/readers.md says."""
+    return read_with_pyiceberg.pinned(receipt).scan(f"{column} != 'ok' and {column} is not null").to_arrow().num_rows
+
+
+def count_in_polars(receipt: Receipt, where: pl.Expr) -> int:
+    """Polars 1.44 cannot push a filter down into a file whose struct lacks the field."""
+    frame = read_with_polars.pinned(receipt).filter(where)
+    return frame.collect(optimizations=pl.QueryOptFlags(predicate_pushdown=False)).height
+
+
 def test_pyiceberg_filters_straight_after_a_column_is_added(tw: Client) -> None:
     table = create(tw, pa.schema({"id": pa.int64()}))
     store(tw, table, [{"id": 1}])
 
     tw.add_column(table, "status", "string")
 
-    assert read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).scan("status != 'ok'").to_arrow().num_rows == 0
+    receipt = tw.checkpoint(table)
+    assert count_not_ok(receipt, "status") == 0
+    assert read_with_pyiceberg.pinned(receipt).scan("status is null").to_arrow().num_rows == 1
 
 
 def test_pyiceberg_filters_straight_after_each_column_that_a_writer_brings(tw: Client) -> None:
@@ -521,10 +534,7 @@ def test_pyiceberg_filters_straight_after_each_column_that_a_writer_brings(tw: C
         with tw.stream(table, column) as stream:
             stream.append([{"id": 2, column: "bad"}])
 
-        assert (
-            read_with_pyiceberg.pinned(readable_checkpoint(tw, table)).scan(f"{column} != 'ok'").to_arrow().num_rows
-            == 1
-        )
+        assert count_not_ok(tw.checkpoint(table), column) == 1
 
 
 def test_filters_on_a_struct_that_has_gained_hundreds_of_fields(tw: Client, spark: SparkSession) -> None:
@@ -534,10 +544,9 @@ def test_filters_on_a_struct_that_has_gained_hundreds_of_fields(tw: Client, spar
     tw.add_column(table, "s.status", "string")
     receipt = store(tw, table, [{"s": {"status": "bad"}}])
 
-    assert read_with_pyiceberg.pinned(receipt).scan("s.status != 'ok'").to_arrow().num_rows == 1
-    frame = read_with_polars.pinned(receipt)
-    assert frame.filter(pl.col("s").struct.field("status") == "bad").collect().height == 1
-    assert frame.collect()["s"].null_count() == 1
+    assert count_not_ok(receipt, "s.status") == 1
+    assert count_in_polars(receipt, pl.col("s").struct.field("status") == "bad") == 1
+    assert read_with_polars.pinned(receipt).collect()["s"].null_count() == 1
     assert read_with_spark.pinned(spark, receipt).where("s is not null and s.status is null").count() == 2
 
 
@@ -551,8 +560,8 @@ def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
         old.append([{"s": {"a": 2}}])
     receipt = store(tw, table, [{"s": {"a": 3, "b": 4}, "status": "bad"}])
 
-    assert read_with_pyiceberg.pinned(receipt).scan("status != 'ok'").to_arrow().num_rows == 1
-    assert read_with_polars.pinned(receipt).filter(pl.col("s").struct.field("b") == 4).collect().height == 1
+    assert count_not_ok(receipt, "status") == 1
+    assert count_in_polars(receipt, pl.col("s").struct.field("b") == 4) == 1
 
 
 def test_older_rows_gain_hundreds_of_columns_of_every_type(tw: Client, spark: SparkSession, read: Reader) -> None:
@@ -564,7 +573,7 @@ def test_older_rows_gain_hundreds_of_columns_of_every_type(tw: Client, spark: Sp
         tw.add_column(table, name, kind)
     receipt = store(tw, table, [{"id": -1, "text": "bad"}])
 
-    assert read_with_pyiceberg.pinned(receipt).scan("text != 'ok'").to_arrow().num_rows == 1
+    assert count_not_ok(receipt, "text") == 1
     assert read_with_spark.pinned(spark, receipt).where("text is null and many.f7 is null").count() == 100
     assert {len(column) - column.null_count for column in read(receipt).drop_columns(["id", "text"]).columns} == {0}
 
