@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
@@ -13,6 +14,8 @@ final class Numbers {
     private static final int FLOAT_DIGITS = 6;
 
     private static final int DOUBLE_DIGITS = 15;
+
+    private static final int LONGEST_SHORTEST = 25;
 
     private Numbers() {}
 
@@ -93,6 +96,11 @@ final class Numbers {
     static boolean isSpeltBy(double value, char[] text, int from, int to) {
         return (to - from <= DOUBLE_DIGITS && Math.abs(value) >= Double.MIN_NORMAL)
                 || NumberOutput.toString(value, true).contentEquals(CharBuffer.wrap(text, from, to - from));
+    }
+
+    /** Whether a plain number is the shortest text of some double, which is how most programs print one. */
+    static boolean isShortestOfADouble(char[] text, int from, int to) {
+        return to - from <= LONGEST_SHORTEST && isSpeltBy(NumberInput.parseDouble(text, from, to - from, true), text, from, to);
     }
 
     static boolean mayBeRoundedWhole(double value) {

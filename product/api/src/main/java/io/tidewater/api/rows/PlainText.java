@@ -16,7 +16,7 @@ public final class PlainText {
 
     private static final int LONG_DIGITS = 18;
     private static final int LONGEST_FLOATING = 40;
-    private static final int DATE_LENGTH = "2024-01-31".length();
+    static final int DATE_LENGTH = "2024-01-31".length();
     private static final int TIME_LENGTH = "2024-01-31 23:59:00".length();
     private static final int UUID_LENGTH = 36;
     private static final int MOST_OFFSET_HOURS = 17;
@@ -153,7 +153,7 @@ public final class PlainText {
         return at < to && to - at <= 3 && endOfDigits(text, at, to) == to;
     }
 
-    private static long day(char[] text, int at) {
+    static long day(char[] text, int at) {
         int century = twoDigits(text, at);
         int ofCentury = twoDigits(text, at + 2);
         int year = 100 * century + ofCentury;
@@ -249,7 +249,7 @@ public final class PlainText {
         return true;
     }
 
-    private static int endOfDigits(char[] text, int from, int to) {
+    static int endOfDigits(char[] text, int from, int to) {
         int at = from;
         while (at < to && isDigit(text[at])) {
             at++;

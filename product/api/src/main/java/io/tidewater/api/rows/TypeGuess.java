@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.schema.Type.Kind;
 import java.math.BigDecimal;
@@ -27,6 +28,14 @@ public final class TypeGuess {
 
     /** A double keeps any number of this many digits. */
     private static final int DOUBLE_DIGITS = 15;
+
+    private static final int LONGEST_PLAIN = "2024-01-31T23:59:00.123456000+02:00".length();
+
+    private static final Set<Kind> OF_INTEGER = holding(Kind.LONG);
+    private static final Set<Kind> OF_FRACTION = holding(Kind.DOUBLE);
+    private static final Set<Kind> OF_DATE = holding(Kind.DATE);
+    private static final Set<Kind> OF_LOCAL_TIME = EnumSet.of(Kind.TIMESTAMP);
+    private static final Set<Kind> OF_INSTANT = EnumSet.of(Kind.TIMESTAMPTZ);
 
     /** In order of preference. */
     private final Set<Kind> possible = EnumSet.of(
@@ -56,6 +65,9 @@ public final class TypeGuess {
     /** Whether every value is a double as some program prints it, which for long whole numbers is a last resort. */
     private boolean printedDoubles = true;
 
+    /** One of the constants above, which the last plain value gave. Another value that gives it rules nothing more out. */
+    private @Nullable Set<Kind> lastPlain;
+
     private int wholeDigits;
     private int scale;
 
@@ -63,6 +75,21 @@ public final class TypeGuess {
     public void see(String text) {
         onlyNumbers = false;
         seeSpelling(text);
+    }
+
+    /**
+     * Takes in the characters {@code from} up to {@code to} if they spell a short number, or an ISO date or time, and says whether
+     * they did. Most values of most files do, so this makes no object. {@link #see} gives the same result, and takes all the rest.
+     */
+    public boolean seePlain(char[] text, int from, int to) {
+        Set<Kind> kinds = kindsOfPlain(text, from, to);
+        if (kinds != null && kinds != lastPlain) {
+            lastPlain = kinds;
+            undeclared = true;
+            onlyNumbers = false;
+            narrowTo(kinds);
+        }
+        return kinds != null;
     }
 
     private void seeSpelling(String text) {
@@ -135,7 +162,7 @@ public final class TypeGuess {
     }
 
     /** Takes in all that another guess has seen. */
-    void join(TypeGuess other) {
+    public void join(TypeGuess other) {
         possible.retainAll(other.possible);
         declared.addAll(other.declared);
         undeclared |= other.undeclared;
@@ -154,7 +181,9 @@ public final class TypeGuess {
 
     /** Whether only text keeps the values. */
     public boolean isText() {
-        return kind() == Kind.STRING;
+        // A load asks after every value, so the usual answers come first.
+        return !possible.contains(Kind.DOUBLE) && !possible.contains(Kind.LONG) && !possible.contains(Kind.TIMESTAMP)
+                && !possible.contains(Kind.TIMESTAMPTZ) && kind() == Kind.STRING;
     }
 
     public Type type() {
@@ -217,13 +246,9 @@ public final class TypeGuess {
     }
 
     private Set<Kind> kindsOf(String text) {
-        int point = pointOfShortNumber(text);
-        if (point > 0) {
-            int first = text.charAt(0) == '-' ? 1 : 0;
-            boolean integer = point == text.length();
-            wholeDigits = Math.max(wholeDigits, text.charAt(first) == '0' ? 0 : point - first);
-            scale = Math.max(scale, text.length() - point - 1);
-            return integer ? EnumSet.of(Kind.LONG, Kind.DOUBLE, Kind.DECIMAL) : EnumSet.of(Kind.DOUBLE, Kind.DECIMAL);
+        Set<Kind> plain = text.length() <= LONGEST_PLAIN ? kindsOfPlain(text.toCharArray(), 0, text.length()) : null;
+        if (plain != null) {
+            return plain;
         }
         Matcher number = NUMBER.matcher(text);
         if (number.matches()) {
@@ -240,27 +265,33 @@ public final class TypeGuess {
             return Set.of();
         }
         if (time.time() == null) {
-            return holding(Kind.DATE);
+            return OF_DATE;
         }
-        return EnumSet.of(time.zone() == null ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ);
+        return time.zone() == null ? OF_LOCAL_TIME : OF_INSTANT;
     }
 
-    /** Where the whole digits end in a plain number that a double keeps, or else -1. Most cells are such numbers. */
-    private static int pointOfShortNumber(String text) {
-        int first = text.startsWith("-") ? 1 : 0;
-        int point = text.length();
-        if (point - first > DOUBLE_DIGITS) {
-            return -1;
-        }
-        for (int i = first; i < text.length(); i++) {
-            char c = text.charAt(i);
-            if (c == '.' && point == text.length() && i < text.length() - 1) {
-                point = i;
-            } else if (c < '0' || c > '9') {
-                return -1;
+    private @Nullable Set<Kind> kindsOfPlain(char[] text, int from, int to) {
+        if (to - from >= PlainText.DATE_LENGTH && text[from + 4] == '-') {
+            if (to - from == PlainText.DATE_LENGTH) {
+                return PlainText.day(text, from) == PlainText.NOT_PLAIN ? null : OF_DATE;
             }
+            if (PlainText.micros(text, from, to, false) != PlainText.NOT_PLAIN) {
+                return OF_LOCAL_TIME;
+            }
+            return PlainText.micros(text, from, to, true) == PlainText.NOT_PLAIN ? null : OF_INSTANT;
         }
-        return point == first || (point > first + 1 && text.charAt(first) == '0') ? -1 : point;
+        int first = from < to && text[from] == '-' ? from + 1 : from;
+        int point = PlainText.endOfDigits(text, first, to);
+        boolean hasFraction = point < to - 1 && text[point] == '.' && PlainText.endOfDigits(text, point + 1, to) == to;
+        if (point == first || (point < to && !hasFraction) || (text[first] == '0' && point > first + 1)) {
+            return null;
+        }
+        if (to - first > DOUBLE_DIGITS && !(hasFraction && Numbers.isShortestOfADouble(text, from, to))) {
+            return null;
+        }
+        wholeDigits = Math.max(wholeDigits, text[first] == '0' ? 0 : point - first);
+        scale = Math.max(scale, to - point - 1);
+        return hasFraction ? OF_FRACTION : OF_INTEGER;
     }
 
     private Set<Kind> kindsOfNumber(BigDecimal number, boolean integer) {

@@ -20,6 +20,7 @@ final class CsvColumnGuess {
 
     private final TypeGuess guess = new TypeGuess();
     private final Notation notation;
+    private boolean wantsSample = true;
     private int sampled;
     private int amountsOrDates;
     private boolean onlyAddresses = true;
@@ -29,7 +30,52 @@ final class CsvColumnGuess {
         this.notation = notation;
     }
 
-    void see(String value, long line) {
+    /** A guess for a later piece of the same column. It knows what this one does, so that it skips the same work. */
+    CsvColumnGuess fork() {
+        var fork = new CsvColumnGuess(notation);
+        fork.guess.join(guess);
+        fork.cause = cause;
+        fork.onlyAddresses = onlyAddresses;
+        fork.wantsSample = wantsSample;
+        return fork;
+    }
+
+    /** Takes in what a {@link #fork} has seen of the piece that starts on this line. */
+    void join(CsvColumnGuess later, long line) {
+        guess.join(later.guess);
+        onlyAddresses &= later.onlyAddresses;
+        if (cause == null && isText()) {
+            cause = later.cause != null ? later.cause : "the values from line " + line + " on, which are of another kind, as they are";
+        }
+        if (wantsSample) {
+            sampled += later.sampled;
+            amountsOrDates += later.amountsOrDates;
+            wantsSample = sampled < SAMPLE;
+        }
+    }
+
+    private boolean isText() {
+        return !guess.isEmpty() && guess.isText();
+    }
+
+    void see(CsvInput input, int column) {
+        Cells cells = input.cells();
+        int cell = input.cellOf(column);
+        boolean mayBeQuick = !wantsSample && !onlyAddresses;
+        if (cells.isNull(cell) || (mayBeQuick && cause != null)) {
+            return;
+        }
+        boolean plain = mayBeQuick && notation.decimalMark() != Notation.DecimalMark.COMMA
+                && guess.seePlain(cells.text(), cells.from(cell), cells.to(cell));
+        if (!plain || guess.isText()) {
+            String value = cells.textOf(cell).strip();
+            if (!CsvInput.isMissing(value)) {
+                see(value, input.line());
+            }
+        }
+    }
+
+    private void see(String value, long line) {
         onlyAddresses = onlyAddresses && ADDRESS.matcher(value).matches();
         if (cause == null) {
             String plain = notation.toPlain(value);
@@ -44,8 +90,8 @@ final class CsvColumnGuess {
                         + (hint == null ? "" : " (or " + hint + ")");
             }
         }
-        if (sampled < SAMPLE) {
-            sampled++;
+        if (wantsSample) {
+            wantsSample = ++sampled < SAMPLE;
             amountsOrDates += AMOUNT_OR_DATE.matcher(value).matches() ? 1 : 0;
         }
     }

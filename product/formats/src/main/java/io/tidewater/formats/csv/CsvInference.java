@@ -101,11 +101,10 @@ public final class CsvInference {
     private void seeRow() {
         rows++;
         for (int i = 0; i < guesses.size(); i++) {
-            String cell = input.cells().value(input.cellOf(i));
-            if (cell != null && !CsvInput.isMissing(cell.strip())) {
-                guesses.get(i).see(cell.strip(), input.line());
-                rowsWithSeparators += guesses.size() == 1 && Dialect.holdsOtherSeparator(cell) ? 1 : 0;
-            }
+            guesses.get(i).see(input, i);
+        }
+        if (guesses.size() == 1 && rowsWithSeparators == rows - 1) {
+            rowsWithSeparators += Dialect.holdsOtherSeparator(input.cells().textOf(input.cellOf(0))) ? 1 : 0;
         }
     }
 
