@@ -9,8 +9,8 @@ import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.batch.UnnamedIndex;
-import io.tidewater.formats.csv.CsvBatchReader;
 import io.tidewater.formats.csv.CsvBatchWriter;
+import io.tidewater.formats.csv.CsvFileReader;
 import io.tidewater.formats.csv.CsvInference;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.json.JsonInference;
@@ -55,7 +55,7 @@ public enum FileFormat {
 
     public BatchReader reader(InputStream in, Schema target, CsvOptions csv, Reading reading) throws IOException {
         return switch (this) {
-            case CSV -> new CsvBatchReader(in, target, csv, reading);
+            case CSV -> new CsvFileReader(in, target, csv, reading);
             case JSONL -> new JsonLinesReader(in, target, reading);
             case ARROW ->
                 new ArrowReader(in, reading.rounding()).withPandasIndex().convertedTo(target, reading);

@@ -100,7 +100,8 @@ final class Numbers {
 
     /** Whether a plain number is the shortest text of some double, which is how most programs print one. */
     static boolean isShortestOfADouble(char[] text, int from, int to) {
-        return to - from <= LONGEST_SHORTEST && isSpeltBy(NumberInput.parseDouble(text, from, to - from, true), text, from, to);
+        return to - from <= LONGEST_SHORTEST
+                && isSpeltBy(NumberInput.parseDouble(text, from, to - from, true), text, from, to);
     }
 
     static boolean mayBeRoundedWhole(double value) {

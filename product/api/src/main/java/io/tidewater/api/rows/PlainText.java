@@ -2,9 +2,6 @@ package io.tidewater.api.rows;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.tidewater.api.schema.Type;
-import java.time.LocalDate;
-import java.time.Month;
-import java.time.Year;
 
 /**
  * Reads the spellings that programs write, straight from characters and without making an object. It refuses nothing:
@@ -18,6 +15,7 @@ public final class PlainText {
     private static final int LONGEST_FLOATING = 40;
     static final int DATE_LENGTH = "2024-01-31".length();
     private static final int TIME_LENGTH = "2024-01-31 23:59:00".length();
+    private static final int DAYS_BEFORE_1970 = 719_468;
     private static final int UUID_LENGTH = 36;
     private static final int MOST_OFFSET_HOURS = 17;
 
@@ -162,10 +160,22 @@ public final class PlainText {
         if (text[at + 4] != '-' || text[at + 7] != '-' || (century | ofCentury) < 0 || year == 0) {
             return NOT_PLAIN;
         }
-        if (month < 1 || month > 12 || day < 1 || day > Month.of(month).length(Year.isLeap(year))) {
+        if (month < 1 || month > 12 || day < 1) {
             return NOT_PLAIN;
         }
-        return LocalDate.of(year, month, day).toEpochDay();
+        int months = 12 * year + month - 1;
+        long result = firstDayOf(months) + day - 1;
+        return result < firstDayOf(months + 1) ? result : NOT_PLAIN;
+    }
+
+    /**
+     * The first day of the month that is so many after January of the year 0. The JDK's calendar branches on the month, so a file
+     * in order of time would have its reader compiled anew for each month. This counts years from March, and needs no branch.
+     */
+    private static long firstDayOf(int months) {
+        int year = (months - 2) / 12;
+        int month = (months - 2) % 12;
+        return 365L * year + year / 4 - year / 100 + year / 400 + (153 * month + 2) / 5 - DAYS_BEFORE_1970;
     }
 
     /** ISO 8601 with seconds, and perhaps a zone if {@code zoned}. */

@@ -1,6 +1,5 @@
 package io.tidewater.api.rows;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.schema.Type.Kind;
 import java.math.BigDecimal;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The narrowest type that keeps every value seen so far. A value that some type would change rules that type out, so the
@@ -182,8 +182,11 @@ public final class TypeGuess {
     /** Whether only text keeps the values. */
     public boolean isText() {
         // A load asks after every value, so the usual answers come first.
-        return !possible.contains(Kind.DOUBLE) && !possible.contains(Kind.LONG) && !possible.contains(Kind.TIMESTAMP)
-                && !possible.contains(Kind.TIMESTAMPTZ) && kind() == Kind.STRING;
+        return !possible.contains(Kind.DOUBLE)
+                && !possible.contains(Kind.LONG)
+                && !possible.contains(Kind.TIMESTAMP)
+                && !possible.contains(Kind.TIMESTAMPTZ)
+                && kind() == Kind.STRING;
     }
 
     public Type type() {

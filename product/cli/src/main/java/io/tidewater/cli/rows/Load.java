@@ -39,9 +39,7 @@ final class Load {
         var withFolders = new ArrayList<String>();
         for (int i = 0; i < rowCounts.length; i++) {
             Input input = inputs.get(i);
-            ofBytes.add(input.pin().fingerprint());
-            withFolders.add(ofBytes.getLast());
-            withFolders.addAll(input.folders().usedBy(table.schema()));
+            input.pin().fingerprintInBackground();
             long before = total;
             read(input, 0, batch -> {
                 kept.offer(batch);
@@ -50,6 +48,9 @@ final class Load {
                 bar.show(total);
             });
             input.refuseUnendedLine();
+            ofBytes.add(input.pin().fingerprint());
+            withFolders.add(ofBytes.getLast());
+            withFolders.addAll(input.folders().usedBy(table.schema()));
             rowCounts[i] = total - before;
             input.noteSkippedRows();
             if (input.hasRowsOfSpaces()) {

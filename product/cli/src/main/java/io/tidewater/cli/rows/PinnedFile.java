@@ -10,10 +10,12 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file as it was when its fingerprint was taken. A later read gives those very bytes or fails, since a stream's offset
+ * A file as it was when it was first read. A later read gives those very bytes or fails, since a stream's offset
  * means a place in them and in no others. Times and sizes would not do: a copy can keep both.
  */
 final class PinnedFile {
@@ -23,35 +25,54 @@ final class PinnedFile {
     private final Path path;
     private final long size;
     private final int[] checksums;
-    private final String fingerprint;
+    private @Nullable String fingerprint;
 
     PinnedFile(String name, Path path) throws IOException {
         this.name = name;
         this.path = path;
-        MessageDigest digest = Fingerprint.newDigest();
         try (FileChannel file = FileChannel.open(path)) {
             size = file.size();
             checksums = new int[Math.toIntExact(Math.ceilDiv(size, BLOCK_BYTES))];
             ByteBuffer block = newBlock();
             for (int i = 0; i < checksums.length; i++) {
                 checksums[i] = readBlock(file, i, block);
-                digest.update(block);
             }
         }
-        fingerprint = Fingerprint.of(digest);
     }
 
-    String fingerprint() {
+    /** Reads the file once more, the first time that it is asked. Other threads may read it meanwhile. */
+    synchronized String fingerprint() throws IOException {
+        if (fingerprint == null) {
+            MessageDigest digest = Fingerprint.newDigest();
+            readAll(digest::update);
+            fingerprint = Fingerprint.of(digest);
+        }
         return fingerprint;
+    }
+
+    /** Starts on the {@link #fingerprint}, which takes a tenth as long as parsing text does. */
+    void fingerprintInBackground() {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                var _ = fingerprint();
+            } catch (IOException | TidewaterException _) {
+                // The caller meets the same failure when it asks.
+            }
+        });
     }
 
     /** Finds any change, at the cost of reading the file. */
     void checkContents() throws IOException {
+        readAll(_ -> {});
+    }
+
+    private void readAll(Consumer<ByteBuffer> blocks) throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
             checkSize(file.size());
             ByteBuffer block = newBlock();
             for (int i = 0; i < checksums.length; i++) {
                 checkBlock(file, i, block);
+                blocks.accept(block);
             }
         }
     }

@@ -4,17 +4,17 @@ import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Values for the columns that an input lacks. A null that the input has is never replaced. */
+/** Values for the columns that an input lacks. A null that the input has is never replaced. Thread-safe. */
 public final class Defaults {
     public static final Defaults NONE = new Defaults(Map.of());
 
     private final Map<String, Supplier<Column>> sources;
-    private final Map<String, Column> used = new HashMap<>();
+    private final Map<String, Column> used = new ConcurrentHashMap<>();
 
     /** @param sources for a column's name, a column of one value. It is asked for when a row first needs it. */
     public Defaults(Map<String, Supplier<Column>> sources) {

@@ -22,10 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class FolderValues {
 
     private final Map<String, Value> values = new LinkedHashMap<>();
 
-    private final Set<String> given = new LinkedHashSet<>();
+    private final Set<String> given = new ConcurrentSkipListSet<>();
 
     /** Takes the ways to one file as they were spelt, by its user and then by each link. The first to give a value decides. */
     public FolderValues(List<Path> paths) {

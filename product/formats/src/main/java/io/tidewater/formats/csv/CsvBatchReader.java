@@ -15,7 +15,6 @@ import io.tidewater.formats.text.TextBatchReader;
 import io.tidewater.formats.text.TextValues;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,17 +38,12 @@ public final class CsvBatchReader extends TextBatchReader {
 
     private boolean mayRepeatNames;
 
-    public CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading) throws IOException {
-        this(in, target, options, reading, new Budget());
-    }
-
-    private CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading, Budget budget)
-            throws IOException {
+    CsvBatchReader(CsvInput input, Schema target, Reading reading, Budget budget) {
         super(target, budget, TextValues.ofFile(reading), reading.rounding());
         this.reading = reading;
-        input = new CsvInput(in, options, width -> namesInOrder(target, width, reading), reading.notes());
-        mayRepeatNames = options.lacksHeader();
-        notation = options.notation();
+        this.input = input;
+        mayRepeatNames = input.mayStartWithNames();
+        notation = input.notation();
         json = new JsonColumns(budget, values);
         try {
             sources = new ColumnNames(reading.defaults().relax(target).fields()).positionsIn(input.names());
@@ -75,7 +69,7 @@ public final class CsvBatchReader extends TextBatchReader {
     }
 
     /** Spark and Hive leave out the columns whose values are in the names of folders. */
-    private static List<String> namesInOrder(Schema target, int width, Reading reading) {
+    static List<String> namesInOrder(Schema target, int width, Reading reading) {
         List<String> own = target.fields().stream()
                 .filter(field -> !reading.defaults().cover(field))
                 .map(Field::name)
@@ -86,8 +80,12 @@ public final class CsvBatchReader extends TextBatchReader {
     /** All the rows as one valid batch. */
     public static RowBatch decode(byte[] bytes, Schema target, CsvOptions options, Reading reading, int limitBytes)
             throws IOException {
-        return new CsvBatchReader(new ByteArrayInputStream(bytes), target, options, reading, new Budget(limitBytes))
-                .readUpTo(Long.MAX_VALUE);
+        var input = new CsvInput(
+                CsvText.of(new ByteArrayInputStream(bytes), options),
+                width -> namesInOrder(target, width, reading),
+                reading.notes(),
+                Runnable::run);
+        return new CsvBatchReader(input, target, reading, new Budget(limitBytes)).readUpTo(Long.MAX_VALUE);
     }
 
     @Override

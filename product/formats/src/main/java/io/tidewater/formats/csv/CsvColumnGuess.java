@@ -23,6 +23,7 @@ final class CsvColumnGuess {
     private boolean wantsSample = true;
     private int sampled;
     private int amountsOrDates;
+    private int withSeparators;
     private boolean onlyAddresses = true;
     private @Nullable String cause;
 
@@ -45,10 +46,13 @@ final class CsvColumnGuess {
         guess.join(later.guess);
         onlyAddresses &= later.onlyAddresses;
         if (cause == null && isText()) {
-            cause = later.cause != null ? later.cause : "the values from line " + line + " on, which are of another kind, as they are";
+            cause = later.cause != null
+                    ? later.cause
+                    : "the values from line " + line + " on, which are of another kind, as they are";
         }
         if (wantsSample) {
             sampled += later.sampled;
+            withSeparators += later.withSeparators;
             amountsOrDates += later.amountsOrDates;
             wantsSample = sampled < SAMPLE;
         }
@@ -65,7 +69,8 @@ final class CsvColumnGuess {
         if (cells.isNull(cell) || (mayBeQuick && cause != null)) {
             return;
         }
-        boolean plain = mayBeQuick && notation.decimalMark() != Notation.DecimalMark.COMMA
+        boolean plain = mayBeQuick
+                && notation.decimalMark() != Notation.DecimalMark.COMMA
                 && guess.seePlain(cells.text(), cells.from(cell), cells.to(cell));
         if (!plain || guess.isText()) {
             String value = cells.textOf(cell).strip();
@@ -92,8 +97,14 @@ final class CsvColumnGuess {
         }
         if (wantsSample) {
             wantsSample = ++sampled < SAMPLE;
+            withSeparators += Dialect.holdsOtherSeparator(value) ? 1 : 0;
             amountsOrDates += AMOUNT_OR_DATE.matcher(value).matches() ? 1 : 0;
         }
+    }
+
+    /** Whether each value holds a separator, as the rows under a title do when that is taken for the header. */
+    boolean holdsRows() {
+        return sampled > 1 && withSeparators == sampled;
     }
 
     /** To be called after the last value. */

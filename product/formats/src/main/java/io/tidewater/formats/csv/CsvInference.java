@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -28,17 +29,19 @@ public final class CsvInference {
     /** Words that stand among numbers or booleans in a row, and that hardly any column is called. */
     private static final Pattern OTHER_VALUES = Pattern.compile("(?i)n/?a|nan|nat|null|nil|none|yes|#.*[!?]");
 
+    /** What one piece of the input showed. */
+    private record Seen(long firstLine, List<CsvColumnGuess> guesses) {}
+
+    private final ParallelCsv<Seen> pieces;
     private final CsvInput input;
     private final CsvOptions options;
     private final long firstLine;
     private final List<CsvColumnGuess> guesses;
-    private long rows;
 
-    /** Rows of a one-column input that hold a separator. If all do, the first line was really a title. */
-    private long rowsWithSeparators;
-
-    private CsvInference(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
-        this.input = new CsvInput(in, options, CsvInference::numberedNames, notes);
+    private CsvInference(InputStream in, CsvOptions options, Consumer<String> notes, int pieceCharacters)
+            throws IOException {
+        this.pieces = new ParallelCsv<>(in, options, CsvInference::numberedNames, notes, pieceCharacters);
+        this.input = pieces.head();
         this.options = options;
         this.firstLine = input.line();
         this.guesses = input.names().stream()
@@ -47,7 +50,12 @@ public final class CsvInference {
     }
 
     public static Schema infer(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
-        var inference = new CsvInference(in, options, notes);
+        return infer(in, options, notes, ParallelCsv.PIECE_CHARACTERS);
+    }
+
+    static Schema infer(InputStream in, CsvOptions options, Consumer<String> notes, int pieceCharacters)
+            throws IOException {
+        var inference = new CsvInference(in, options, notes, pieceCharacters);
         inference.seeRows();
         inference.requireHeader();
         var fields = new ArrayList<Field>();
@@ -66,7 +74,7 @@ public final class CsvInference {
         if (options.lacksHeader()) {
             return;
         }
-        var inference = new CsvInference(in, options, notes);
+        var inference = new CsvInference(in, options, notes, ParallelCsv.PIECE_CHARACTERS);
         List<String> names = inference.input.names();
         var known = new ColumnNames(table.fields());
         inference.seeRows();
@@ -89,22 +97,37 @@ public final class CsvInference {
     }
 
     private void seeRows() throws IOException {
+        for (Optional<Seen> seen = pieces.next(this::work); seen.isPresent(); seen = pieces.next(this::work)) {
+            for (int i = 0; i < guesses.size(); i++) {
+                guesses.get(i).join(seen.get().guesses.get(i), seen.get().firstLine);
+            }
+        }
+        see(pieces.rest(), guesses);
+    }
+
+    private ParallelCsv.Work<Seen> work() {
+        List<CsvColumnGuess> forks = guesses.stream().map(CsvColumnGuess::fork).toList();
+        return piece -> {
+            long line = piece.line();
+            see(piece, forks);
+            return Optional.of(new Seen(line, forks));
+        };
+    }
+
+    private static void see(CsvInput rows, List<CsvColumnGuess> guesses) throws IOException {
+        CsvColumnGuess[] columns = guesses.toArray(CsvColumnGuess[]::new);
         try {
-            while (input.nextRow()) {
-                seeRow();
+            while (rows.nextRow()) {
+                seeRow(rows, columns);
             }
         } catch (BadRowException e) {
-            throw e.atLine(input.line());
+            throw e.atLine(rows.line());
         }
     }
 
-    private void seeRow() {
-        rows++;
-        for (int i = 0; i < guesses.size(); i++) {
-            guesses.get(i).see(input, i);
-        }
-        if (guesses.size() == 1 && rowsWithSeparators == rows - 1) {
-            rowsWithSeparators += Dialect.holdsOtherSeparator(input.cells().textOf(input.cellOf(0))) ? 1 : 0;
+    private static void seeRow(CsvInput rows, CsvColumnGuess[] columns) {
+        for (int i = 0; i < columns.length; i++) {
+            columns[i].see(rows, i);
         }
     }
 
@@ -112,7 +135,7 @@ public final class CsvInference {
         if (options.header() != null || IntStream.range(0, guesses.size()).anyMatch(this::showsHeader)) {
             return;
         }
-        boolean title = rows > 1 && rowsWithSeparators == rows;
+        boolean title = guesses.size() == 1 && guesses.getFirst().holdsRows();
         throw new BadRowException(
                         title
                                 ? "this looks like a title: pass over it with --skip-lines, or give --header if it names the only column"

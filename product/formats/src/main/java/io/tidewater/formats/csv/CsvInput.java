@@ -11,12 +11,8 @@ import io.tidewater.formats.batch.UnnamedIndex;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.Quoting;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
-import io.tidewater.formats.text.Encodings;
-import java.io.BufferedInputStream;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -26,6 +22,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -51,13 +48,16 @@ final class CsvInput {
     private static final Set<String> MISSING = Set.of("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N");
 
     private final Charset encoding;
-    private final int skippedLines;
+    private final long skippedLines;
     private final Dialect dialect;
     private final boolean quotingInDoubt;
     private final boolean escapesInDoubt;
     private final EmptyRows emptyRows;
     private final @Nullable Consumer<UnendedLine> unendedLine;
     private final Consumer<String> notes;
+    private final Notation notation;
+    private final Executor reports;
+    private final boolean mayStartWithNames;
     private final LineEnds lineEnds;
     private final boolean lacksHeader;
     private final DatabaseText databaseText;
@@ -75,22 +75,38 @@ final class CsvInput {
     private String header = "";
     private boolean droppedIndex;
 
-    /** @param namesFor gives the names of the columns for an input without a header, whose first row has so many values */
-    CsvInput(InputStream in, CsvOptions options, IntFunction<List<String>> namesFor, Consumer<String> notes)
+    /**
+     * Reads an input from its start.
+     *
+     * @param namesFor gives the names of the columns for an input without a header, whose first row has so many values
+     * @param reports runs each call that tells a listener of something that was left out
+     */
+    CsvInput(CsvText text, IntFunction<List<String>> namesFor, Consumer<String> notes, Executor reports)
+            throws IOException {
+        this(text, null, namesFor, notes, reports);
+    }
+
+    /** Reads a later stretch of the same input, which starts with a record. Thread-safe. */
+    CsvInput later(CsvText stretch, Executor itsReports) throws IOException {
+        return new CsvInput(stretch, this, _ -> names, notes, itsReports);
+    }
+
+    private CsvInput(
+            CsvText source,
+            @Nullable CsvInput start,
+            IntFunction<List<String>> namesFor,
+            Consumer<String> notes,
+            Executor reports)
             throws IOException {
         this.notes = notes;
-        var bytes = new BufferedInputStream(in);
-        encoding = Encodings.markedIn(bytes).orElse(options.encoding());
-        skippedLines = options.skipLines();
-        var text = new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
-        try {
-            for (int left = skippedLines; left > 0; left--) {
-                text.readLine();
-            }
-            dialect = Dialect.of(text, options);
-        } catch (CharacterCodingException e) {
-            throw wronglyEncoded();
-        }
+        this.reports = reports;
+        CsvOptions options = source.options();
+        Reader text = source.reader();
+        notation = options.notation();
+        encoding = source.encoding();
+        skippedLines = source.linesBefore();
+        dialect = source.dialect();
+        mayStartWithNames = start == null && options.lacksHeader();
         quotingInDoubt = options.quoting() == null && dialect.mayBeUnquoted();
         escapesInDoubt = options.quoting() == null && options.origin().namedBySpark();
         emptyRows = options.quoting() == Quoting.BACKSLASH ? new EmptyRows.Kept() : options.emptyRows();
@@ -111,6 +127,12 @@ final class CsvInput {
                 .maxBufferSize(Limits.MAX_BATCH_BYTES)
                 .build(cells, lineEnds)
                 .iterator();
+        if (start != null) {
+            names.addAll(start.names);
+            named = start.named;
+            positions = start.positions;
+            return;
+        }
         if (lacksHeader) {
             names.addAll(namesFor.apply(dialect.width()));
             named = new boolean[names.size()];
@@ -151,6 +173,10 @@ final class CsvInput {
 
     private static BadRowException inHeader(BadRowException e) {
         return e.withHint(HEADER_HINT);
+    }
+
+    Notation notation() {
+        return notation;
     }
 
     List<String> names() {
@@ -222,9 +248,14 @@ final class CsvInput {
             }
             if (!droppedIndex) {
                 droppedIndex = true;
-                notes.accept(UnnamedIndex.NOTE);
+                reports.execute(() -> notes.accept(UnnamedIndex.NOTE));
             }
         }
+    }
+
+    /** Whether its first record is the input's first, and was said to be no header. */
+    boolean mayStartWithNames() {
+        return mayStartWithNames;
     }
 
     DatabaseText databaseText() {
@@ -248,10 +279,11 @@ final class CsvInput {
         }
         if (emptyRows instanceof EmptyRows.Skipped skipped && !separatorMayBeText()) {
             if (textPositions.stream().anyMatch(i -> !cells.isNull(i))) {
-                skipped.rowOfSpaces().run();
+                reports.execute(skipped.rowOfSpaces());
                 return false;
             }
-            skipped.lines().accept(line());
+            long line = line();
+            reports.execute(() -> skipped.lines().accept(line));
             return true;
         }
         return false;
@@ -297,7 +329,7 @@ final class CsvInput {
             return true;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof CharacterCodingException) {
-                throw wronglyEncoded();
+                throw CsvText.notIn(encoding);
             }
             throw e.getCause();
         } catch (CsvParseException e) {
@@ -306,16 +338,14 @@ final class CsvInput {
                 return false;
             }
             Throwable cause = e.getCause() == null ? e : e.getCause();
-            var invalid = new BadRowException("not valid CSV: " + cause.getMessage());
+            // The parser counts lines from where it began, which need not be the start of the file.
+            String reason = String.valueOf(cause.getMessage())
+                    .replaceAll(" \\(record starting at line \\d+\\)| starting (?:at|in) line \\d+", "");
+            var invalid = new BadRowException("not valid CSV: " + reason);
             if (escapesInDoubt) {
                 throw invalid.withHint(ESCAPE_HINT);
             }
             throw quotingInDoubt ? invalid.withHint(QUOTING_HINT) : invalid;
         }
-    }
-
-    private BadRowException wronglyEncoded() {
-        return new BadRowException("the text here, or soon after, is not " + encoding
-                + ": name the file's encoding, as in --encoding windows-1252");
     }
 }

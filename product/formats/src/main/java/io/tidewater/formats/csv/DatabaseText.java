@@ -21,6 +21,16 @@ final class DatabaseText {
         mayBeAnExport = dialect.mayBeUnquoted() || Cells.DATABASE_NULL.equals(options.nullText());
     }
 
+    /** Takes in what another stretch of the file has shown, unless the two together raise the doubt. Says whether it did. */
+    boolean join(DatabaseText other) {
+        if ((sawEscapes || other.sawEscapes) && (mayBeAnExport || other.mayBeAnExport)) {
+            return false;
+        }
+        sawEscapes |= other.sawEscapes;
+        mayBeAnExport |= other.mayBeAnExport;
+        return true;
+    }
+
     /** @param verbatim whether the value's column would store it as it is spelt */
     void check(Cells cells, int cell, boolean verbatim) {
         if (cells.isDatabaseNull(cell)) {
