@@ -15,7 +15,11 @@ public final class Waits {
     private long low;
     private long high;
 
-    /** @param ticks how many the sample stands for. A node that is slow itself misses some, and must not judge later for that */
+    /**
+     * Notes one wait.
+     *
+     * @param ticks how many the sample stands for. A node that is slow itself misses some, and must not judge later for that
+     */
     public void sample(long nanos, long ticks) {
         long value = nanos / 1_000_000;
         boolean changed = false;
