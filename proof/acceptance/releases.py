@@ -9,7 +9,6 @@ import pytest
 
 from harness import CLEAN_ENV, ROOT
 
-FORMAT_3 = "9cbbed40"
 # Release 0.4, the only one whose nodes and clients run beside this one's. proof/fixtures stands for those before it.
 LAST = "1e1de1ee"
 

@@ -29,3 +29,4 @@ That is stricter in one way: a field that lacks its `@Since` fails at once, wher
 
 The builds of 0.2 and 0.3 left CI. The fixtures show that their data opens, now at level 4 from the first write, and that batches with the old digests are still told from other rows. The simulator's `UpgradeTest` shows the refusal, the fences and a bucket that is down.
 What is no longer tested in CI is a real process of those releases that runs or wakes beside a new node. `check-local --upgrade-from` still does that for any old checkout.
+One run by hand used real nodes of 0.3. A new node was refused beside them and upgraded once they had stopped, a repeat of an old batch stored nothing, and an old node could not start afterwards.

@@ -17,6 +17,7 @@ import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Sender;
+import io.tidewater.core.runtime.TakeoverPhase;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
@@ -86,6 +87,10 @@ public final class Machine {
 
     public long count(Counters.Count what) {
         return node.counters().get(what);
+    }
+
+    public Duration timeIn(TakeoverPhase phase) {
+        return node.counters().timeIn(phase);
     }
 
     /** What its readiness depends on, besides its status. */
