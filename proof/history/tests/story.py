@@ -81,6 +81,7 @@ class Story(dict[str, Event]):
         self._change_owner_and_schema()
         self._drop_a_table()
         self._run_batch_jobs()
+        self._run_a_job_with_two_outputs()
         self._remove_rows()
         self._change_columns()
         self._expire_rows()
@@ -167,6 +168,17 @@ class Story(dict[str, Event]):
         self._add("drop", "drop_table", DROPPED, {"result": "done"})
         self._add("late create", "create_table", DROPPED, error("no_such_table"))
         self._add("listing", "listing", {}, {"result": "tables", "names": ["web.clicks"]})
+
+    def _run_a_job_with_two_outputs(self) -> None:
+        self._add("feed", "job_feed", {"ids": [1, 2]}, {"result": "done"})
+        self._add("fenced run", "job_run", {"run": "a"}, error("transaction_fenced"))
+        self._add("killed run", "job_run", {"run": "b"}, {"result": "no_reply"})
+        self._add("first output", "job_output", {"table": "j.a"}, {"result": "rows", "rows": [[1, "b"], [2, "b"]]})
+        self._add("lagging output", "job_output", {"table": "j.b"}, {"result": "rows", "rows": []})
+        self._add("next feed", "job_feed", {"ids": [3]}, {"result": "done"})
+        self._add("next run", "job_run", {"run": "c"}, {"result": "done"})
+        whole = [[1, "b"], [2, "b"], [3, "c"]]
+        self._add("second output", "job_output", {"table": "j.b"}, {"result": "rows", "rows": whole})
 
     def _run_batch_jobs(self) -> None:
         """One copy commits and is fenced. The other is killed as it commits parts, and a third finds them stored."""

@@ -1,10 +1,10 @@
 """The Python client of Tidewater.
 
-`stream`, `checkpoint`, `scan`, `transaction` and `stage` use the cluster at `TIDEWATER_URL`.
+`stream`, `checkpoint`, `scan`, `transaction`, `job` and `stage` use the cluster at `TIDEWATER_URL`.
 `connect` gives a client with every operation.
 """
 
-from ._client import Client, checkpoint, connect, scan, stage, stream, transaction
+from ._client import Client, checkpoint, connect, job, scan, stage, stream, transaction
 from ._delete import Deletion
 from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace
@@ -12,6 +12,7 @@ from ._read._checkpoint import Progress, Ticket
 from ._read._results import Receipt, Scan
 from ._stats import Activity, Ranking, TableStats, Top
 from ._tables import Retention, StreamState, Table
+from ._write._job import Job, JobOutput, JobState
 from ._write._stream import Stream
 from ._write._transaction import Transaction, TransactionState
 
@@ -20,6 +21,9 @@ __all__ = [
     "Client",
     "Deletion",
     "ErrorCode",
+    "Job",
+    "JobOutput",
+    "JobState",
     "Namespace",
     "Progress",
     "Ranking",
@@ -37,6 +41,7 @@ __all__ = [
     "TransactionState",
     "checkpoint",
     "connect",
+    "job",
     "scan",
     "stage",
     "stream",

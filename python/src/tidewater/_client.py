@@ -26,6 +26,7 @@ from ._stats import TableStats, Top
 from ._tables import Retention, StreamState, Table, Tables
 from ._values import _schema
 from ._values._fitting import ArrowStream, OnRejected, Rows, schema_of
+from ._write._job import Job, Jobs, JobState, full_name
 from ._write._outbox import Outbox
 from ._write._parts import PartWriter, fitter_for
 from ._write._stream import Stream
@@ -253,10 +254,33 @@ class Client:
 
         Nobody sees the rows of a part that is never committed, and it needs no cleaning up.
         """
-        session, described = self._session(), self.describe_table(table)
-        part = PartWriter(session, described, fitter_for(session, described, on_rejected), 0)
+        part = self._new_part(table, on_rejected)
         part.append(rows)
         return str(part.finish())
+
+    def _new_part(self, table: str, on_rejected: OnRejected | None) -> PartWriter:
+        session, described = self._session(), self.describe_table(table)
+        return PartWriter(session, described, fitter_for(session, described, on_rejected), 0)
+
+    def job(self, name: str, inputs: Sequence[str] = (), *, on_rejected: OnRejected | None = None) -> Job:
+        """Fences the job's earlier copies, checkpoints its inputs, and gives a run to use in a `with` block.
+
+        A name without a namespace takes the first input's. `on_rejected` is as for a stream.
+        """
+        tables, session = [inputs] if isinstance(inputs, str) else list(dict.fromkeys(inputs)), self._session()
+        opened = session.run(lambda: Jobs(session.router).open(full_name(name, tables)))
+        return Job(session, opened, self.checkpoint(tables), lambda table: self._new_part(table, on_rejected))
+
+    def list_jobs(self, namespace: str | None = None) -> list[JobState]:
+        return [JobState.from_reply(state) for state in self._run(lambda router: Jobs(router).states(namespace))]
+
+    def delete_job(self, job: str) -> None:
+        """Forgets the job `namespace.name`, so that its next run reads every row. Its outputs keep their rows."""
+        self._run(lambda router: Jobs(router).forget(job, None))
+
+    def forget_job_table(self, job: str, table: str) -> None:
+        """Has the job forget one table: it reads that input from the start, or accepts that output as it is."""
+        self._run(lambda router: Jobs(router).forget(job, table))
 
     def list_transactions(self, table: str) -> list[TransactionState]:
         return self._run(lambda router: Transactions(router).states(table))
@@ -398,4 +422,5 @@ stream = _shared.stream
 checkpoint = _shared.checkpoint
 scan = _shared.scan
 transaction = _shared.transaction
+job = _shared.job
 stage = _shared.stage

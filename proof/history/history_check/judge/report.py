@@ -14,6 +14,7 @@ from history_check.judge import (
     repeats,
     restores,
     service,
+    several_outputs,
     transactions,
     waits,
     writes,
@@ -90,6 +91,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         transactions.last_commits_are_remembered,
         repeats.parts_are_committed_once,
         transactions.jobs_handle_each_row_once,
+        several_outputs.jobs_reach_every_output_once,
     ],
     "7. Rows and values leave only when asked for": [
         removals.deletes_remove_earlier_rows,

@@ -102,6 +102,13 @@ class Job:
         self._transaction.append(rows)
         return {"result": "appended", "commits": self._transaction.commit(cursor, parts=staged[1:])}
 
+    def copy_ids(self, name: str, inputs: list[str], outputs: list[str], run: str) -> Json:
+        with self._client.job(name, inputs=inputs) as job:
+            ids = [each for table in inputs for each in job.new_rows(table).to_arrow()["id"].to_pylist()]
+            for table in outputs:
+                job.append(table, [{"id": each, "run": run} for each in ids])
+        return {"result": "done"}
+
 
 class JobProcess:
     """A preemptible machine: now and then a step is killed or frozen midway, and the next starts a new process."""

@@ -125,12 +125,14 @@ class ByRoutes:
             parts = [self._stage(commit.request["table"], rows) for rows in (commit.rows, *commit.parts)]
             route, body = "commit-parts", given | {"parts": parts}
         else:
-            route, body = f"commit?{urlencode(given)}", _lines(commit.rows)
+            route, body = f"commit?{urlencode(given)}", as_lines(commit.rows)
         self._sent.append(self._sender("commit", commit.request, f"transactions/{NAME}/{route}", body, "appended"))
         return self._take_handle(self._sent[-1])
 
     def _stage(self, table: str, rows: list[Json]) -> str:
-        return str(self._client.insist(self._sender("stage", {"table": table}, "parts", _lines(rows), "part"))["part"])
+        return str(
+            self._client.insist(self._sender("stage", {"table": table}, "parts", as_lines(rows), "part"))["part"]
+        )
 
     def _take_handle(self, send: "partial[Json]") -> Json:
         reply = self._client.insist(send)
@@ -142,5 +144,5 @@ class ByRoutes:
         return partial(self._client.fetch, kind, request, path, body, lambda got: json.loads(got) | {"result": result})
 
 
-def _lines(rows: list[Json]) -> bytes:
+def as_lines(rows: list[Json]) -> bytes:
     return "".join(json.dumps(row) + "\n" for row in rows).encode()

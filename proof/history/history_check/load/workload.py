@@ -17,6 +17,7 @@ from history_check.load.client import ROUTES, Client
 from history_check.load.posts import Poster
 from history_check.load.pruning.run import Pruning
 from history_check.load.rows import next_batch_id
+from history_check.load.several_outputs import SeveralOutputs
 from history_check.load.tables import Table
 from history_check.load.transactions import ByLibrary, ByRoutes, run_job
 from history_check.load.versions import VersionReader
@@ -64,6 +65,7 @@ class Load:
     until_stopped: bool = False  # `seconds` then only paces the splits
     batch_jobs: bool = True  # an older build has no positions, transactions or posts
     prunes: bool = True  # nor can it remove rows or columns
+    several_outputs: bool = True  # nor run a job with several outputs
     vault: Vault | None = None
 
 
@@ -98,6 +100,7 @@ class Workload:
         # Written only by batch jobs.
         self._outputs = [self._table("output", 1), self._table("wide_output", 3, ["part"])] if load.batch_jobs else []
         self._pruning = Pruning(client, self._namespace, self._versions) if load.prunes else None
+        self._several = SeveralOutputs(client, f"{self._namespace}_job") if load.several_outputs else None
         self._pruned = self._pruning.tables if self._pruning else []
         self._poster = Poster(client, [*self._busy, self._unhurried])
         self._large_job = ByLibrary(client)
@@ -125,6 +128,8 @@ class Workload:
         )
         for table in [*self._all(), *self._pruned, *self._ruled]:
             self._actors.start(f"creating {table.name}", partial(tables.create, client, table))
+        if self._several:
+            self._actors.start("creating a job's tables", self._several.create)
         if not self._actors.settle(settle_seconds):
             return
         self._start_actors()
@@ -139,6 +144,8 @@ class Workload:
             self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
         if self._pruning:
             self._pruning.conclude(self._actors)
+        if self._several:
+            self._actors.start("the last run of a job", self._several.conclude)
         self._actors.start("a merge that nobody waits for", self._walk_away)
         if self._actors.settle(settle_seconds) & slow.settle(3 * settle_seconds):
             if self._pruning and self._store and self._load.erasure:
@@ -210,6 +217,8 @@ class Workload:
             self._actors.repeat("posts", 3, 0.5, self._poster.post)
         if self._pruning:
             self._pruning.start(self._actors)
+        if self._several:
+            self._several.start(self._actors)
         for table in self._ruled:
             for steward in rules.stewards(self._client, table, f"{self._namespace}_ruled"):
                 self._actors.repeat("changing a rule", 1, 3, steward.step)
@@ -441,6 +450,8 @@ class Workload:
         client.insist(partial(reads.scan, client, table.name, True))
 
     def _drop_all(self) -> None:
+        if self._several:
+            self._several.drop()
         for table in [*self._all(), *self._pruned, *self._ruled, self._abandoned]:
             self._client.call(table.request("drop_table"))
 

@@ -10,6 +10,8 @@ Message: TypeAlias = dict[str, Any]
 
 RING_SIZE = 2**32
 ROUTES: Message = {"op": "routes", "doubted": [], "wait_millis": 0}
+# The namespace of the tables that keep jobs. Each is named for the namespace whose jobs it keeps.
+JOB_RECORDS = "_jobs"
 
 _FOR_ANY_NODE = ("routes", "status", "top", "convert_rows")
 _RESULT_OF = {
@@ -29,6 +31,10 @@ _RESULT_OF = {
     "commit_if_unchanged": "done",
     "list_transactions": "transactions",
     "delete_transaction": "done",
+    "open_job": "job",
+    "commit_job": "done",
+    "list_jobs": "jobs",
+    "forget_job": "done",
     "begin_delete": "delete_begun",
     "delete_rows": "deleted",
     "convert_rows": "converted",
@@ -106,6 +112,8 @@ def tablet_of(stream: str, tablets: int) -> int:
 def position_of_call(call: Message) -> int | None:
     if call["op"] in _FOR_ANY_NODE:
         return None
+    if "job" in call or call["op"] == "list_jobs":
+        return position_of(f"{JOB_RECORDS}.{call.get('namespace') or call.get('job', '').partition('.')[0]}")
     call = call.get("commit", call)
     return int(call["position"]) if "position" in call else position_of(call["table"], call.get("tablet", 0))
 

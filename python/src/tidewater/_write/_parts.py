@@ -97,7 +97,7 @@ class PartWriter:
             if self._fitter is not self._fitter.latest:
                 fitted = (latest := self._fitter.latest).moved_here(fitted)
                 self.changes += 1
-                self._send_held()
+                self.send_held()
                 self._fitter = latest
             for piece in divide(fitted) if fitted.num_rows else ():
                 batch = next(encode(piece, divisible=False))
@@ -105,7 +105,7 @@ class PartWriter:
                 self.changes += 1
                 self.rows += piece.num_rows
                 if self._weight + weight > BATCH_BYTES:
-                    self._send_held()
+                    self.send_held()
                 self._held.append(batch)
                 self._weight += weight
                 if len(self._held) == _MOST_PIECES:
@@ -113,7 +113,7 @@ class PartWriter:
 
     def finish(self) -> Part:
         """Waits until every row is staged."""
-        self._send_held()
+        self.send_held()
         while self._under_way:
             self._await_oldest()
         stamps = [each for each in self._stamps if each is not None]
@@ -134,7 +134,7 @@ class PartWriter:
             fields["schema_id"] = self._fitter.later_id
         return self._append | fields | {"format": "arrow", "rows": rows}
 
-    def _send_held(self) -> None:
+    def send_held(self) -> None:
         if self._held:
             if len(self._under_way) == _BATCHES_AT_ONCE:
                 self._await_oldest()

@@ -21,6 +21,11 @@ from ._parts import Part, PartWriter, fitter_for, start
 from ._stream import check_cursor
 
 
+def draw_token() -> int:
+    """Tokens stay exact as doubles, for clients in JavaScript."""
+    return 1 + secrets.randbelow(2**53 - 1)
+
+
 @dataclass(frozen=True)
 class TransactionState:
     """What a table remembers under one name: the number of its last commit, the rows of all of them, and its cursor."""
@@ -40,7 +45,7 @@ class Transactions:
         replaces = 0
         while True:
             call = {"op": "open_transaction", "table": table, "name": name, "replaces": replaces}
-            reply = await self.router.call(call | {"token": 1 + secrets.randbelow(2**53 - 1)})
+            reply = await self.router.call(call | {"token": draw_token()})
             if "definition" in reply:
                 return reply
             replaces = reply["transaction"]["token"]

@@ -53,6 +53,9 @@ public final class Limits {
     /** Parts in one commit, each of any size. Their names must fit in one call. */
     public static final int MAX_PARTS_PER_COMMIT = 100_000;
 
+    /** The inputs and outputs that one job remembers. Each output's cursor holds the positions of all the inputs. */
+    public static final int MAX_TABLES_PER_JOB = 256;
+
     /** Characters in the id that a writer draws when it opens a stream. */
     public static final int MAX_WRITER_ID_LENGTH = 128;
 

@@ -29,6 +29,7 @@ import io.tidewater.cli.operate.TopCommand;
 import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
 import io.tidewater.cli.rows.DeleteCommand;
+import io.tidewater.cli.rows.JobCommand;
 import io.tidewater.cli.rows.ScanCommand;
 import io.tidewater.cli.rows.StreamCommand;
 import io.tidewater.cli.rows.TransactionCommand;
@@ -91,6 +92,7 @@ final class Commands implements Group {
                 TopCommand.class,
                 StreamCommand.class,
                 TransactionCommand.class,
+                JobCommand.class,
                 DeleteCommand.class,
                 SealCommand.class,
                 CompactCommand.class,

@@ -1,6 +1,7 @@
 package io.tidewater.client;
 
 import io.tidewater.client.checkpoint.Checkpoints;
+import io.tidewater.client.job.Jobs;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Deletes;
@@ -20,6 +21,7 @@ public record AsyncTidewater(
         Namespaces namespaces,
         Streams streams,
         Transactions transactions,
+        Jobs jobs,
         Checkpoints checkpoints,
         Scans scans,
         Deletes deletes,

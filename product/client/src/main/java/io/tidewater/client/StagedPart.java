@@ -2,9 +2,11 @@ package io.tidewater.client;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.transaction.Part;
 import io.tidewater.client.transaction.PartWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** One task's rows for a transaction that any process may commit, for one thread that may block. */
 public final class StagedPart implements AutoCloseable {
@@ -33,6 +35,10 @@ public final class StagedPart implements AutoCloseable {
     /** Waits until every row is staged, and returns the text that {@link Transaction#commit(String, List)} takes. */
     public String finish() {
         return waiter.await(writer.finish()).toString();
+    }
+
+    CompletableFuture<Part> finishLater() {
+        return writer.finish();
     }
 
     /** Stops sending. A part that is finished stays staged. */

@@ -4,6 +4,8 @@ import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.job.JobName;
+import io.tidewater.api.job.JobState;
 import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
@@ -26,6 +28,7 @@ import io.tidewater.client.files.Store;
 import io.tidewater.client.http.Endpoint;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
+import io.tidewater.client.job.Jobs;
 import io.tidewater.client.scan.Scan;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.OpenWriters;
@@ -95,12 +98,14 @@ public final class Tidewater implements AutoCloseable {
         writers = settings.abandonWriters
                 ? OpenWriters.abandonedAtEnd()
                 : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
+        var checkpoints = new Checkpoints(router, scheduler, writers);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
                 new Namespaces(router, scheduler),
                 new Streams(router, scheduler, writers),
                 new Transactions(router, scheduler),
-                new Checkpoints(router, scheduler, writers),
+                new Jobs(router, scheduler, checkpoints),
+                checkpoints,
                 new Scans(router, transport, writers, new Store(files, options.caFile())),
                 new Deletes(router, scheduler, writers),
                 router);
@@ -283,6 +288,29 @@ public final class Tidewater implements AutoCloseable {
     public Transaction transaction(String table, String name) {
         TableName output = TableName.parse(table);
         return new Transaction(await(async.transactions().open(output, name)), waiter, reads.watch(output));
+    }
+
+    /** Fences the job's earlier copies, and checkpoints its inputs. A name without a namespace takes the first input's. */
+    public Job job(String name, List<String> inputs) {
+        return new Job(
+                this,
+                await(async.jobs()
+                        .open(name, inputs.stream().map(TableName::parse).toList())));
+    }
+
+    /** The jobs of one namespace, or of all. */
+    public List<JobState> listJobs(@Nullable String namespace) {
+        return await(async.jobs().list(namespace));
+    }
+
+    /** Forgets the job {@code namespace.name}, so that its next run reads every row. Its outputs keep their rows. */
+    public void deleteJob(String job) {
+        await(async.jobs().forget(JobName.parse(job), null));
+    }
+
+    /** Has the job forget one table: it reads that input from the start, or accepts that output as it is. */
+    public void forgetJobTable(String job, String table) {
+        await(async.jobs().forget(JobName.parse(job), TableName.parse(table)));
     }
 
     /** Begins a part. Nobody sees its rows unless a transaction of the table commits it. */

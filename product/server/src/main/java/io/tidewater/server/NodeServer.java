@@ -44,6 +44,7 @@ import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.tables.CheckpointsApi;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.DeleteApi;
+import io.tidewater.server.tables.JobsApi;
 import io.tidewater.server.tables.MetadataFiles;
 import io.tidewater.server.tables.NamespacesApi;
 import io.tidewater.server.tables.PinnedVersions;
@@ -256,6 +257,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING), store).endpoint());
         endpoints.add(new DeleteApi(client, scans::count).endpoint());
+        endpoints.addAll(new JobsApi(client).endpoints());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new NamespacesApi(client).endpoints());

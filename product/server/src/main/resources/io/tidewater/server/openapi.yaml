@@ -275,6 +275,77 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/StagedPart'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: Lists the jobs of one namespace, or of all.
+      parameters:
+        - {name: namespace, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/JobsReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/jobs/{job}:
+    parameters: [{name: job, in: path, required: true, schema: {$ref: '#/components/schemas/JobName'}}]
+    get:
+      operationId: describeJob
+      summary: Tells how far a job has read its inputs, and what it has written.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/JobState'}}
+        default: {$ref: '#/components/responses/Failure'}
+    delete:
+      operationId: deleteJob
+      summary: Forgets a job. Its outputs keep their rows.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DoneReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/jobs/{job}/tables/{table}:
+    parameters: [{name: job, in: path, required: true, schema: {$ref: '#/components/schemas/JobName'}}, {$ref: '#/components/parameters/table'}]
+    delete:
+      operationId: forgetJobTable
+      summary: Has a job read this input from the start, or accept this output as it is.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DoneReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/jobs/{job}/open:
+    parameters: [{name: job, in: path, required: true, schema: {$ref: '#/components/schemas/JobName'}}]
+    post:
+      operationId: openJob
+      summary: Fences the job's earlier copies, and checkpoints its inputs.
+      requestBody:
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/JobToOpen'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/JobRun'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/jobs/{job}/commit:
+    parameters: [{name: job, in: path, required: true, schema: {$ref: '#/components/schemas/JobName'}}]
+    post:
+      operationId: commitJob
+      summary: Stores staged parts in the job's outputs, and moves its inputs on. Safe to send again unchanged.
+      requestBody:
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/JobToCommit'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/JobCommitted'}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/delete:
     parameters: [{$ref: '#/components/parameters/table'}]
     post:
@@ -596,6 +667,10 @@ components:
         - $ref: '#/components/schemas/CommitIfUnchangedCall'
         - $ref: '#/components/schemas/ListTransactionsCall'
         - $ref: '#/components/schemas/DeleteTransactionCall'
+        - $ref: '#/components/schemas/OpenJobCall'
+        - $ref: '#/components/schemas/CommitJobCall'
+        - $ref: '#/components/schemas/ListJobsCall'
+        - $ref: '#/components/schemas/ForgetJobCall'
         - $ref: '#/components/schemas/BeginDeleteCall'
         - $ref: '#/components/schemas/DeleteRowsCall'
         - $ref: '#/components/schemas/ConvertRowsCall'
@@ -894,6 +969,46 @@ components:
         table_id: {type: string}
         name: {type: string}
         token: {type: integer, format: int64}
+    OpenJobCall:
+      type: object
+      required: [op, job, token, replaces]
+      properties:
+        op: {const: open_job}
+        job: {$ref: '#/components/schemas/JobName'}
+        token: {type: integer, format: int64}
+        replaces: {type: integer, format: int64}
+    CommitJobCall:
+      type: object
+      required: [op, job, token, number, inputs, outputs]
+      properties:
+        op: {const: commit_job}
+        job: {$ref: '#/components/schemas/JobName'}
+        token: {type: integer, format: int64}
+        number: {type: integer, format: int64}
+        inputs: {type: array, items: {$ref: '#/components/schemas/JobInput'}}
+        outputs:
+          type: array
+          items:
+            type: object
+            required: [table, parts]
+            properties:
+              table: {$ref: '#/components/schemas/TableName'}
+              parts: {type: array, items: {$ref: '#/components/schemas/Part'}}
+    ListJobsCall:
+      type: object
+      required: [op, namespace]
+      properties:
+        op: {const: list_jobs}
+        namespace: {type: string}
+    ForgetJobCall:
+      type: object
+      required: [op, job, token, replaces]
+      properties:
+        op: {const: forget_job}
+        job: {$ref: '#/components/schemas/JobName'}
+        token: {type: integer, format: int64}
+        replaces: {type: integer, format: int64}
+        only: {$ref: '#/components/schemas/TableName'}
     ConvertRowsCall:
       type: object
       description: Fits rows to a schema by the value rules, and stores nothing.
@@ -991,6 +1106,8 @@ components:
         - $ref: '#/components/schemas/StreamsReply'
         - $ref: '#/components/schemas/TransactionReply'
         - $ref: '#/components/schemas/TransactionsReply'
+        - $ref: '#/components/schemas/JobReply'
+        - $ref: '#/components/schemas/JobsReply'
         - $ref: '#/components/schemas/AppendedReply'
         - $ref: '#/components/schemas/ConvertedReply'
         - $ref: '#/components/schemas/ScannedReply'
@@ -1155,6 +1272,19 @@ components:
         result: {const: transaction}
         transaction: {$ref: '#/components/schemas/TransactionState'}
         definition: {$ref: '#/components/schemas/TableDefinition'}
+    JobReply:
+      type: object
+      required: [result, state]
+      properties:
+        result: {const: job}
+        state: {$ref: '#/components/schemas/JobState'}
+        opened: {type: boolean}
+    JobsReply:
+      type: object
+      required: [result, jobs]
+      properties:
+        result: {const: jobs}
+        jobs: {type: array, items: {$ref: '#/components/schemas/JobState'}}
     TransactionsReply:
       type: object
       required: [result, table_id, transactions]
@@ -1258,7 +1388,8 @@ components:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
              no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,
              table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
-             rows_replaced, rows_changed, key_reused, too_many_keys, replaying, moved, unavailable, corrupt, internal]
+             rows_replaced, rows_changed, output_changed, no_such_job,
+             key_reused, too_many_keys, replaying, moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
     Schema: {type: object, description: A schema in the JSON form of the Iceberg specification.}
     Opaque: {type: object, description: For people and for nodes. Its fields may change.}
@@ -1355,6 +1486,63 @@ components:
       required: [part]
       properties:
         part: {type: string}
+    JobName: {type: string, examples: [air.enrich]}
+    JobInput:
+      type: object
+      required: [table, position]
+      properties:
+        table: {$ref: '#/components/schemas/TableName'}
+        position: {type: string}
+    JobState:
+      type: object
+      required: [job, token, commits, inputs, outputs]
+      properties:
+        job: {$ref: '#/components/schemas/JobName'}
+        token: {type: integer, format: int64}
+        commits: {type: integer, format: int64}
+        inputs: {type: array, items: {$ref: '#/components/schemas/JobInput'}}
+        outputs:
+          type: array
+          items:
+            type: object
+            properties:
+              table: {$ref: '#/components/schemas/TableName'}
+              commits: {type: integer, format: int64}
+              rows: {type: integer, format: int64}
+              finishing: {type: boolean, description: A node has yet to confirm that the last commit is in the table.}
+        problem: {type: string}
+    JobToOpen:
+      type: object
+      required: [inputs]
+      properties:
+        inputs: {type: array, items: {$ref: '#/components/schemas/TableName'}}
+    JobRun:
+      type: object
+      required: [job, handle, commits, inputs]
+      properties:
+        job: {$ref: '#/components/schemas/JobName'}
+        handle: {type: string}
+        commits: {type: integer, format: int64}
+        inputs:
+          type: object
+          description: By table. Its new rows are those of a scan of pinned_name with since.
+          additionalProperties:
+            type: object
+            properties:
+              pinned_name: {type: string}
+              since: {type: string}
+              position: {type: string}
+    JobToCommit:
+      type: object
+      required: [handle, outputs]
+      properties:
+        handle: {type: string}
+        outputs: {type: object, description: Each table's staged parts., additionalProperties: {type: array, items: {type: string}}}
+    JobCommitted:
+      type: object
+      required: [commits]
+      properties:
+        commits: {type: integer, format: int64}
     PartsToCommit:
       type: object
       required: [handle, parts]

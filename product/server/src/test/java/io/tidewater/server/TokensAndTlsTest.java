@@ -280,6 +280,28 @@ class TokensAndTlsTest {
     }
 
     @Test
+    void aJobNeedsToWriteInItsOwnNamespaceAndInEachOutput() {
+        Http writer = stranger.as(WEB_WRITER);
+        String none = quoted("{'inputs': []}");
+        assertThat(reader.post("/v1/jobs/web.mine/open", none).code()).isEqualTo("forbidden");
+        assertThat(writer.post("/v1/jobs/docs.mine/open", none).code()).isEqualTo("forbidden");
+        String handle =
+                writer.post("/v1/jobs/web.mine/open", none).ok().path("handle").asText();
+        String part = admin.post("/v1/tables/docs.pages/parts", Http.rows(0, 1))
+                .ok()
+                .path("part")
+                .asText();
+        String commit = quoted("{'handle': '" + handle + "', 'outputs': {'docs.pages': ['" + part + "']}}");
+
+        assertThat(writer.post("/v1/jobs/web.mine/commit", commit).code()).isEqualTo("forbidden");
+        assertThat(reader.get("/v1/jobs/web.mine").ok().path("commits").asLong())
+                .isZero();
+        assertThat(reader.send("DELETE", "/v1/jobs/web.mine", "").code()).isEqualTo("forbidden");
+        assertThat(writer.get("/v1/jobs?namespace=docs").code()).isEqualTo("forbidden");
+        admin.send("DELETE", "/v1/tables/_jobs.web", "").ok();
+    }
+
+    @Test
     void aTransactionNeedsTheRightsOfAnAppend() {
         String pages = "/v1/tables/docs.pages";
         String handle = admin.post(pages + "/transactions/job/open", "")

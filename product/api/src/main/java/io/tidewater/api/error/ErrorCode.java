@@ -18,6 +18,7 @@ public enum ErrorCode {
     NO_SUCH_STREAM(404, Remedy.FIX_REQUEST),
     /** The name was never opened, or has been deleted with all that was known of its commits. */
     NO_SUCH_TRANSACTION(404, Remedy.FIX_REQUEST),
+    NO_SUCH_JOB(404, Remedy.FIX_REQUEST),
     /** A commit names a part that is not staged, or not any more. */
     NO_SUCH_PART(404, Remedy.FIX_REQUEST),
     TABLE_EXISTS(409, Remedy.FIX_REQUEST),
@@ -50,6 +51,8 @@ public enum ErrorCode {
     ROWS_REPLACED(409, Remedy.FIX_REQUEST),
     /** The rows that a commit would replace are no longer those that its job read. The commit is not stored. */
     ROWS_CHANGED(409, Remedy.FIX_REQUEST),
+    /** An output does not hold exactly the commits that its job has made to it, so going on would skip or double rows. */
+    OUTPUT_CHANGED(409, Remedy.FIX_REQUEST),
     /** A queue or the backlog is full. */
     BUSY(429, Remedy.WAIT),
     /** The node is taking the shard over. It may never finish, and another node may have. */

@@ -7,6 +7,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
+import io.tidewater.api.job.JobInput;
+import io.tidewater.api.job.JobName;
+import io.tidewater.api.job.JobOutput;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DefinitionChange;
@@ -480,6 +483,69 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("delete_transaction")
     record DeleteTransaction(TableName table, String tableId, String name, long token)
             implements ToTablet<Reply.Done> {}
+
+    /** A call for the home of the table that keeps a namespace's jobs. Its sender needs rights in that namespace, and none on the table. */
+    sealed interface ToJobs<R extends Reply> extends ToTablet<R> {
+        String namespace();
+
+        @Override
+        default TableName table() {
+            return JobName.recordsOf(namespace());
+        }
+    }
+
+    sealed interface ToJob<R extends Reply> extends ToJobs<R> {
+        JobName job();
+
+        @Override
+        default String namespace() {
+            return job().namespace();
+        }
+    }
+
+    /** Takes a job's name as {@link OpenTransaction} does. It is answered once every output has the job's last commit. */
+    @JsonTypeName("open_job")
+    record OpenJob(JobName job, long token, long replaces) implements ToJob<Reply.Job> {}
+
+    /** The one commit that an opening allows. It is answered once every output has it. An input that is left out keeps its position. */
+    @JsonTypeName("commit_job")
+    record CommitJob(JobName job, long token, long number, List<JobInput> inputs, List<JobOutput> outputs)
+            implements ToJob<Reply.Done> {}
+
+    @JsonTypeName("list_jobs")
+    record ListJobs(String namespace) implements ToJobs<Reply.Jobs> {}
+
+    /** Takes a job's name as {@link OpenJob} does, and forgets the job, or {@code only} what it knows of one table. */
+    @JsonTypeName("forget_job")
+    record ForgetJob(
+            JobName job,
+            long token,
+            long replaces,
+            @Nullable TableName only) implements ToJob<Reply.Done> {}
+
+    /**
+     * Before a job's commit is decided, has an output keep these parts for the holder with this token.
+     *
+     * @param replaces the only other holder whose parts it may let go of
+     * @param commits how many of the job's commits the output must have
+     */
+    @JsonTypeName("reserve_parts")
+    record ReserveParts(
+            TableName table, JobName job, long token, long replaces, long commits, List<Part> parts, long incarnation)
+            implements ToTablet<Reply.Reserved>, BetweenShards {}
+
+    /**
+     * An output has kept this holder's parts for longer than any others are kept. The job's home fences the holder, and answers once the
+     * job's last commit is finished. Whatever is still reserved for that holder is then garbage.
+     */
+    @JsonTypeName("end_job_holder")
+    record EndJobHolder(JobName job, long token, long incarnation) implements ToJob<Reply.Done>, BetweenShards {}
+
+    /** After the decision, has an output commit the parts that it has reserved for that holder, which have so many rows. */
+    @JsonTypeName("commit_reserved")
+    record CommitReserved(
+            TableName table, JobName job, long token, long number, long rows, String cursor, long incarnation)
+            implements ToTablet<Reply.Done>, BetweenShards {}
 
     /**
      * Cuts the table, which fixes the rows that a delete may remove, and checks its filter. It removes none.

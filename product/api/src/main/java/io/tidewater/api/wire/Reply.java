@@ -8,6 +8,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.job.JobState;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Activity;
 import io.tidewater.api.table.BaseTable;
@@ -205,6 +206,17 @@ public sealed interface Reply {
 
     @JsonTypeName("transactions")
     record Transactions(String tableId, List<TransactionState> transactions) implements Reply {}
+
+    /** Unless it is {@code opened}, only the job's token counts: the next try must replace that. */
+    @JsonTypeName("job")
+    record Job(JobState state, boolean opened) implements Reply {}
+
+    @JsonTypeName("jobs")
+    record Jobs(List<JobState> jobs) implements Reply {}
+
+    /** An output keeps so many rows for this holder. If that is not the caller, nothing was reserved. */
+    @JsonTypeName("reserved")
+    record Reserved(long holder, long rows) implements Reply {}
 
     /** Every tablet has made the cut. The filter names its columns as in the schema with this id. */
     @JsonTypeName("delete_begun")

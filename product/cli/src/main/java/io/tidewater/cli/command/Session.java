@@ -12,6 +12,7 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.checkpoint.Checkpoints;
+import io.tidewater.client.job.Jobs;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Deletes;
@@ -79,6 +80,10 @@ public final class Session implements AutoCloseable {
 
     public CompletableFuture<Reply.Top> top(Call.Top call) {
         return client.async().router().ask(call);
+    }
+
+    public Jobs jobs() {
+        return client.async().jobs();
     }
 
     public Deletes deletes() {

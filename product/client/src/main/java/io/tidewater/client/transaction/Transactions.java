@@ -50,7 +50,7 @@ public final class Transactions {
     /** A try fails only if another holder has come since the last, so rivals cannot keep each other out. */
     private CompletableFuture<TransactionWriter> take(
             Operation operation, TableName table, String name, long replaces) {
-        long token = scheduler.random().nextLong(1, TOKENS);
+        long token = drawToken(scheduler);
         return operation
                 .call(new Call.OpenTransaction(table, name, token, replaces))
                 .thenCompose(reply -> {
@@ -65,6 +65,10 @@ public final class Transactions {
                                     new CommitHandle(definition.id(), token, state.commits() + 1),
                                     state.cursor()));
                 });
+    }
+
+    public static long drawToken(Scheduler scheduler) {
+        return scheduler.random().nextLong(1, TOKENS);
     }
 
     /** A writer for a name that another process has opened. It knows no cursor until it commits one. */

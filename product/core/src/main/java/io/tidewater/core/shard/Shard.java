@@ -28,6 +28,8 @@ import io.tidewater.core.shard.calls.CheckpointCalls;
 import io.tidewater.core.shard.calls.CheckpointWaits;
 import io.tidewater.core.shard.calls.ColumnGainer;
 import io.tidewater.core.shard.calls.DeleteCalls;
+import io.tidewater.core.shard.calls.JobCalls;
+import io.tidewater.core.shard.calls.JobOutputCalls;
 import io.tidewater.core.shard.calls.Lookup;
 import io.tidewater.core.shard.calls.NamespaceCalls;
 import io.tidewater.core.shard.calls.Posts;
@@ -106,6 +108,8 @@ public final class Shard {
     private final Throttles throttles;
     private final WholeSeals wholeSeals;
     private final TransactionCalls transactions;
+    private final JobCalls jobs;
+    private final JobOutputCalls jobOutputs;
     private final DeleteCalls deletes;
     private @Nullable CompletableFuture<Void> splitting;
 
@@ -174,6 +178,9 @@ public final class Shard {
                 publisher,
                 waiters,
                 new Replacer(context, publisher, ownCheckpoints, maintainer));
+        jobs = new JobCalls(context, lookup, transactions);
+        jobs.start();
+        jobOutputs = new JobOutputCalls(context, lookup, publisher);
         deletes = new DeleteCalls(context, lookup, merger, publisher, waiters, maintainer);
         var schemas = new SchemaFeed(context.state(), leases.schemas());
         context.log().onApplied(schemas::forgetDropped);
@@ -280,6 +287,13 @@ public final class Shard {
             case Call.CommitIfUnchanged call -> transactions.commit(call);
             case Call.ListTransactions call -> transactions.list(call);
             case Call.DeleteTransaction call -> transactions.delete(call);
+            case Call.OpenJob call -> jobs.open(call);
+            case Call.CommitJob call -> jobs.commit(call);
+            case Call.ListJobs call -> jobs.list(call);
+            case Call.ForgetJob call -> jobs.forget(call);
+            case Call.EndJobHolder call -> jobs.endHolder(call);
+            case Call.ReserveParts call -> jobOutputs.reserve(call);
+            case Call.CommitReserved call -> jobOutputs.commit(call);
             case Call.BeginDelete call -> deletes.begin(call);
             case Call.CutTablet call -> deletes.cut(call);
             case Call.DeleteRows call -> deletes.delete(call, request.reply());

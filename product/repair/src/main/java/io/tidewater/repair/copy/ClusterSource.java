@@ -12,6 +12,7 @@ import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.shard.state.RestoringTransaction;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
@@ -34,6 +35,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A cluster's tables, read from its buckets. It asks nothing of the nodes, and holds back no deletion: a table whose
@@ -141,43 +143,74 @@ public final class ClusterSource implements Source {
 
     @Override
     public CompletableFuture<Void> catchUpWithJobs(Cursors cursors, Consumer<Set<TableName>> forget, Sink sink) {
-        return catchUp(cursors, forget, sink, Set.of(), MOST_CATCH_UPS);
+        return catchUp(cursors, forget, sink, Set.of(), Set.of(), MOST_CATCH_UPS);
     }
 
     private CompletableFuture<Void> catchUp(
-            Cursors cursors, Consumer<Set<TableName>> forget, Sink sink, Set<CursorAhead> tried, int rounds) {
+            Cursors cursors,
+            Consumer<Set<TableName>> forget,
+            Sink sink,
+            Set<CursorAhead> tried,
+            Set<JobCommits.Need> needed,
+            int rounds) {
+        List<JobCommits.Need> unmet = cursors.unmetByJobs();
+        List<JobCommits.Need> fresh =
+                unmet.stream().filter(need -> !needed.contains(need)).toList();
         List<CursorAhead> ahead = cursors.ahead();
-        List<CursorAhead> untried =
-                ahead.stream().filter(cursor -> !tried.contains(cursor)).toList();
+        List<CursorAhead> untried = ahead.stream()
+                .filter(cursor -> !tried.contains(cursor))
+                .filter(cursor -> cursor.input() == null || cursors.mayBeReached(cursor))
+                .toList();
         if (rounds == 0) {
-            return untried.stream()
-                    .filter(cursors::mayBeReached)
+            return Stream.concat(
+                            untried.stream().filter(cursors::mayBeReached).map(CursorAhead::input),
+                            fresh.stream().map(JobCommits.Need::table))
                     .findFirst()
                     .map(
-                            cursor -> Futures.<Void>failed(
+                            table -> Futures.<Void>failed(
                                     new TidewaterException(
                                             ErrorCode.UNAVAILABLE,
-                                            "the jobs that read " + cursor.input()
+                                            "the jobs that use " + table
                                                     + " move on faster than their tables can be read from here. Run this nearer the store")))
                     .orElseGet(Futures::done);
         }
-        return inputsOf(untried).thenCompose(inputs -> {
-            if (inputs.isEmpty()) {
-                return Futures.done();
-            }
-            var groups = new ArrayList<Map<TableName, Spread>>();
-            var all = new TreeSet<TableName>();
-            for (Set<TableName> group : cursors.withTheirInputs(inputs.keySet())) {
-                groups.add(group.stream()
-                        .collect(Collectors.toMap(
-                                table -> table, table -> inputs.getOrDefault(table, spreadOf(table)))));
-                all.addAll(group);
-            }
-            cursors.forget(all);
-            forget.accept(all);
-            return copyInCohorts(groups, Cohort::readForJobs, sink)
-                    .thenCompose(_ -> catchUp(cursors, forget, sink, Set.copyOf(ahead), rounds - 1));
-        });
+        return inputsOf(untried)
+                .thenCompose(inputs -> withThoseMeeting(fresh, inputs))
+                .thenCompose(inputs -> {
+                    if (inputs.isEmpty()) {
+                        return Futures.done();
+                    }
+                    var groups = new ArrayList<Map<TableName, Spread>>();
+                    var all = new TreeSet<TableName>();
+                    for (Set<TableName> group : cursors.withTheirInputs(inputs.keySet())) {
+                        groups.add(group.stream()
+                                .collect(Collectors.toMap(
+                                        table -> table, table -> inputs.getOrDefault(table, spreadOf(table)))));
+                        all.addAll(group);
+                    }
+                    cursors.forget(all);
+                    forget.accept(all);
+                    return copyInCohorts(groups, Cohort::readForJobs, sink)
+                            .thenCompose(_ ->
+                                    catchUp(cursors, forget, sink, Set.copyOf(ahead), Set.copyOf(unmet), rounds - 1));
+                });
+    }
+
+    /** Adds the tables that now have what a job needs. Any other has been dropped or restored, and reading it again would not help. */
+    private CompletableFuture<Map<TableName, Spread>> withThoseMeeting(
+            List<JobCommits.Need> needs, Map<TableName, Spread> tables) {
+        if (needs.isEmpty()) {
+            return Futures.completed(tables);
+        }
+        return readEachLog(state -> {
+                    for (JobCommits.Need need : needs) {
+                        Tablet home = state.find(new TabletRef(need.table(), null, 0));
+                        if (home != null && need.isMetBy(home.transactions().ofJobs())) {
+                            tables.putIfAbsent(need.table(), spreadOf(need.table()));
+                        }
+                    }
+                })
+                .thenApply(_ -> tables);
     }
 
     private Spread spreadOf(TableName table) {

@@ -128,7 +128,7 @@ final class Cohort {
         var passed = new TabletHistory();
         history = passed;
         return read().thenCompose(found -> {
-            if (cursorsAhead().isEmpty()) {
+            if (cursorsAhead().isEmpty() && unmetByJobs().isEmpty()) {
                 return Futures.completed(found);
             }
             var tablets = new HashMap<TableName, Integer>();
@@ -138,6 +138,10 @@ final class Cohort {
                     moved = false;
                     for (CursorAhead cursor : cursorsAhead()) {
                         moved |= advanceInputOf(cursor, passed);
+                    }
+                    for (JobCommits.Need need : unmetByJobs()) {
+                        Fitted table = Objects.requireNonNull(fitted.get(need.table()));
+                        moved |= advance(table, passed.firstMeeting(table.home, need), passed);
                     }
                 }
                 return images();
@@ -159,9 +163,24 @@ final class Cohort {
     /** Returns whether it has put a later state of the input in place of the one that it had. */
     private boolean advanceInputOf(CursorAhead cursor, TabletHistory passed) {
         Fitted input = Objects.requireNonNull(fitted.get(cursor.input()));
-        Optional<Seen> home = passed.firstReaching(
-                        input.home, Position.allIn(cursor.cursor()).getFirst())
-                .filter(later -> later.logPosition > input.home.logPosition);
+        return advance(
+                input,
+                passed.firstReaching(input.home, Position.allIn(cursor.cursor()).getFirst()),
+                passed);
+    }
+
+    /** Those of these tables. */
+    private List<JobCommits.Need> unmetByJobs() {
+        var jobs = new JobCommits();
+        images().forEach(table ->
+                jobs.add(table.name(), table.tablets().getFirst().transactions()));
+        return jobs.unmet().stream()
+                .filter(need -> fitted.containsKey(need.table()))
+                .toList();
+    }
+
+    private boolean advance(Fitted input, Optional<Seen> wanted, TabletHistory passed) {
+        Optional<Seen> home = wanted.filter(later -> later.logPosition > input.home.logPosition);
         if (home.isEmpty()) {
             return false;
         }

@@ -26,6 +26,7 @@ public final class Cursors {
 
     private final List<Saved> cursors = new ArrayList<>();
     private final Map<Long, Kept> timelines = new HashMap<>();
+    private final JobCommits jobs = new JobCommits();
 
     public synchronized void add(TableImage table) {
         add(table.name(), table.base());
@@ -39,6 +40,7 @@ public final class Cursors {
     }
 
     public synchronized void forget(Set<TableName> tables) {
+        jobs.forget(tables);
         cursors.removeIf(saved -> tables.contains(saved.table));
         timelines.values().removeIf(kept -> tables.contains(kept.table));
     }
@@ -66,6 +68,7 @@ public final class Cursors {
     }
 
     private void add(TableName table, TabletImage tablet) {
+        jobs.add(table, tablet.transactions());
         tablet.streams().forEach(stream -> add(table, "stream", stream.name(), stream.cursor()));
         tablet.transactions().forEach(saved -> add(table, "transaction", saved.name(), saved.cursor()));
     }
@@ -90,7 +93,7 @@ public final class Cursors {
 
     /** These tables and all that feed them through jobs, in groups such that no job leads from one group to another. */
     synchronized List<Set<TableName>> withTheirInputs(Set<TableName> tables) {
-        var inputs = new HashMap<TableName, Set<TableName>>();
+        Map<TableName, Set<TableName>> inputs = jobs.dependencies();
         for (Saved saved : cursors) {
             Kept kept = timelines.get(saved.position.timeline());
             if (kept != null) {
@@ -123,6 +126,11 @@ public final class Cursors {
             }
         }
         return found;
+    }
+
+    /** What jobs with several outputs need of tables that were read too early. */
+    synchronized List<JobCommits.Need> unmetByJobs() {
+        return jobs.unmet();
     }
 
     /** Once every table has been added. */

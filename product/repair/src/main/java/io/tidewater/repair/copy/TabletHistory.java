@@ -1,8 +1,10 @@
 package io.tidewater.repair.copy;
 
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.ArrayList;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The states through which some tablets pass while their logs are read, so that a table can be taken just as far as a job's cursor
- * needs. It keeps a home's state at each new version, and any other tablet's at each seal or change of definition. Thread-safe.
+ * needs. It keeps a home's state at each new version or step of a job, and any other tablet's at each seal or change of definition. Thread-safe.
  */
 final class TabletHistory {
     /** By table name and tablet index, oldest first. */
@@ -37,7 +39,25 @@ final class TabletHistory {
         return !tablet.definition().equals(last.definition())
                 || (home == null
                         ? tablet.generations().sealedThrough() != last.image().sealedThrough()
-                        : !tablet.home().base().equals(home.base()));
+                        : !tablet.home().base().equals(home.base()) || hasOtherJobs(tablet, last));
+    }
+
+    private static boolean hasOtherJobs(Tablet home, Cohort.Seen last) {
+        List<SavedTransaction> jobs = home.transactions().ofJobs();
+        return !jobs.isEmpty()
+                && !jobs.equals(last.image().transactions().stream()
+                        .filter(entry -> entry.name().startsWith(JobName.PREFIX))
+                        .toList());
+    }
+
+    /** The home's first state after {@code from} that has what a job needs of it. */
+    Optional<Cohort.Seen> firstMeeting(Cohort.Seen from, JobCommits.Need need) {
+        return first(
+                from.definition(),
+                0,
+                from,
+                seen -> !Objects.requireNonNull(seen.home()).dropped()
+                        && need.isMetBy(seen.image().transactions()));
     }
 
     /** The home's first state after {@code from} whose base table has come as far as this position. */

@@ -1,5 +1,6 @@
 package io.tidewater.repair.copy;
 
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
@@ -10,6 +11,7 @@ import io.tidewater.core.format.snapshot.SavedTablet.CommittedBatch;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.Streams;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.TornRestore;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One tablet at one instant: its streams, and the rows that its table's base does not hold.
  *
- * @param staged the parts that any holder may commit. No holder outlives a restore, so neither do its own
+ * @param staged the parts that any holder may commit, and those reserved for a job's commit. No other holder outlives a restore
  * @param committed the batches that it remembers, so that none is staged again
  * @param published the last generation that it leaves to the base table. The merges follow on, and then the others
  * @param sealedThrough a later generation may have gained rows since, which these offsets do not count
@@ -53,6 +55,7 @@ public record TabletImage(
     static TabletImage of(Tablet tablet) {
         Generations rows = tablet.generations();
         List<Generation> unmerged = rows.unmerged();
+        Map<Long, JobName> jobs = JobRecords.holdersAmong(tablet.transactions().ofJobs());
         var image = new TabletImage(
                 tablet.index(),
                 tablet.streams().entries(),
@@ -60,7 +63,7 @@ public record TabletImage(
                 tablet.keys().entries(),
                 tablet.transactions().entries(),
                 tablet.staged().batches().stream()
-                        .filter(batch -> batch.token() == 0)
+                        .filter(batch -> batch.token() == 0 || jobs.containsKey(batch.token()))
                         .toList(),
                 Objects.requireNonNullElse(tablet.staged().committed(), List.of()),
                 rows.retiredThrough(),

@@ -14,6 +14,7 @@ import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.TabletImage;
@@ -111,7 +112,8 @@ final class FirstStates {
                 List.of(),
                 tablet.lastToken(),
                 tablet.keys(),
-                tablet.withTransactions(entry -> entry.heldBy(0)).transactions(),
+                tablet.withTransactions(entry -> JobRecords.isOfAnOutput(table.name(), entry) ? entry : entry.heldBy(0))
+                        .transactions(),
                 tablet.staged(),
                 tablet.committed(),
                 tablet.published(),

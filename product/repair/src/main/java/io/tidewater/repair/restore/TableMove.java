@@ -316,7 +316,13 @@ final class TableMove implements BaseCopier.Target {
                     }
                     // Its wait for a commit begins again, however old the backup is.
                     return Optional.of(new StagedBatch(
-                            old.part(), old.index(), 0, listKey, old.rows(), cluster.nowMillis(), old.digest()));
+                            old.part(),
+                            old.index(),
+                            old.token(),
+                            listKey,
+                            old.rows(),
+                            cluster.nowMillis(),
+                            old.digest()));
                 });
     }
 

@@ -45,6 +45,8 @@ public record Grant(Map<String, Role> roles, String bearer) {
         switch (call) {
             case Call.BetweenNodes _ -> require(Role.NODE, EVERYWHERE);
             case Call.CommitIfUnchanged checked -> require(checked.commit());
+            case Call.ListJobs list -> require(Role.READ, list.namespace());
+            case Call.ToJob<?> toJob -> requireFor(toJob);
             case Call.ToTablet<?> toTablet ->
                 require(roleFor(toTablet), toTablet.table().namespace());
             case Call.ListTables list -> {
@@ -62,6 +64,20 @@ public record Grant(Map<String, Role> roles, String bearer) {
             case Call.ConvertRows convert -> require(Role.WRITE, convert.table().namespace());
             case Call.GetRoutes _, Call.GetStatus _ -> {}
             default -> require(Role.ADMIN, EVERYWHERE);
+        }
+    }
+
+    /** A node finishes a job's commit with its own rights, so the sender's are checked for every output beforehand. */
+    private void requireFor(Call.ToJob<?> call) {
+        if (!allows(Role.WRITE, call.namespace())) {
+            throw new TidewaterException(
+                    ErrorCode.FORBIDDEN,
+                    "job %s needs a token with the write role in namespace %s. To keep a job in a namespace that you may write, name it NAMESPACE.%s"
+                            .formatted(call.job(), call.namespace(), call.job().name()));
+        }
+        if (call instanceof Call.CommitJob commit) {
+            commit.outputs()
+                    .forEach(output -> require(Role.WRITE, output.table().namespace()));
         }
     }
 

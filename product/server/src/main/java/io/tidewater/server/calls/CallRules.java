@@ -6,7 +6,11 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.job.JobInput;
+import io.tidewater.api.job.JobName;
+import io.tidewater.api.job.JobOutput;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
@@ -61,6 +65,9 @@ public final class CallRules {
             case Call.OpenTransaction open -> {
                 name("name", open.name(), Limits.MAX_STREAM_NAME_LENGTH);
                 within("token", open.token(), 1, Long.MAX_VALUE);
+                require(
+                        JobName.ofTransaction(open.name()).isEmpty(),
+                        "that is the name of a job's own transaction. Choose another");
             }
             case Call.CommitParts commit -> {
                 tableId(commit.tableId());
@@ -80,6 +87,10 @@ public final class CallRules {
                 tableId(delete.tableId());
                 name("name", delete.name(), Limits.MAX_STREAM_NAME_LENGTH);
             }
+            case Call.OpenJob open -> within("token", open.token(), 1, Long.MAX_VALUE);
+            case Call.ForgetJob forget -> within("token", forget.token(), 1, Long.MAX_VALUE);
+            case Call.CommitJob commit -> job(commit);
+            case Call.ListJobs list -> TableName.requireNamespace(list.namespace());
             case Call.BeginDelete begin -> delete(begin.id(), begin.where());
             case Call.DeleteRows delete -> {
                 delete(delete.id(), delete.where());
@@ -218,6 +229,33 @@ public final class CallRules {
                 .flatMap(List::stream)
                 .flatMap(key -> Stream.ofNullable(key.schemaId()))
                 .forEach(schemaId -> within("schema_id", schemaId, 0, Integer.MAX_VALUE));
+    }
+
+    private static void job(Call.CommitJob commit) {
+        within("token", commit.token(), 1, Long.MAX_VALUE);
+        within("number", commit.number(), 1, MAX_COUNTER);
+        within(
+                "the number of inputs and outputs",
+                commit.inputs().size() + commit.outputs().size(),
+                0,
+                Limits.MAX_TABLES_PER_JOB);
+        var inputs = new HashSet<TableName>();
+        for (JobInput input : commit.inputs()) {
+            require(inputs.add(input.table()), "the commit names input " + input.table() + " twice");
+            require(
+                    Position.parse(input.position())
+                            .filter(parsed -> parsed.toString().equals(input.position()))
+                            .isPresent(),
+                    "the position of " + input.table() + " must be a receipt's");
+        }
+        var outputs = new HashSet<TableName>();
+        for (JobOutput output : commit.outputs()) {
+            require(outputs.add(output.table()), "the commit names output " + output.table() + " twice");
+            require(
+                    !output.table().namespace().equals(JobName.RECORDS),
+                    output.table() + " keeps jobs, and takes no rows");
+            parts(output.parts(), 1);
+        }
     }
 
     private static void parts(List<Part> parts, int fewest) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private final World world;
     private final Losses losses;
+    private final JobRuns jobs;
     private final Commits commits;
     private final Positions positions;
     private final Removals removals;
@@ -40,6 +41,7 @@ public final class Ledger {
 
     public Ledger(World world) {
         this.world = world;
+        this.jobs = new JobRuns(world, this);
         this.losses = new Losses(world);
         this.commits = new Commits(world, this);
         this.positions = new Positions(world, losses);
@@ -62,6 +64,10 @@ public final class Ledger {
         return commits;
     }
 
+    public JobRuns jobs() {
+        return jobs;
+    }
+
     public Losses losses() {
         return losses;
     }
@@ -75,6 +81,10 @@ public final class Ledger {
     void giveUp(String tableId, long firstLostStep) {
         givenUp.add(tableId);
         left(tableId, new long[0], firstLostStep, (_, _) -> true);
+    }
+
+    public boolean mayHaveDroppedAny() {
+        return !condemned.isEmpty();
     }
 
     public boolean mayBeDropped(String tableId) {

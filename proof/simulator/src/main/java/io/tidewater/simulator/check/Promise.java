@@ -10,6 +10,7 @@ public enum Promise {
     CommitsAreAtomic,
     CursorsMatchCommits,
     FencedCommitsStoreNothing,
+    JobsReachEveryOutputOnce,
     DeletesRemoveEarlierRows,
     OnlyAskedRowsAreRemoved,
     ReplacesAreAtomic,

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
@@ -10,10 +11,13 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.SavedJob;
 import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
@@ -33,8 +37,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,7 +75,45 @@ public final class RestoreAuditor {
                         .collect(Collectors.groupingBy(
                                 tablet -> tablet.ref().table(),
                                 TreeMap::new,
-                                Collectors.collectingAndThen(Collectors.toList(), this::tableOf))));
+                                Collectors.collectingAndThen(Collectors.toList(), this::tableOf))))
+                .thenApply(tables -> {
+                    checkJobs(tables);
+                    return tables;
+                });
+    }
+
+    /** Each output has all of its job's commits and no others, but may still have only reserved the last. */
+    private void checkJobs(Map<TableName, Table> tables) {
+        if (ledger.mayHaveDroppedAny() || ledger.losses().anySince(0)) {
+            return;
+        }
+        Function<TableName, Optional<Tablet>> homeOf =
+                table -> Optional.ofNullable(tables.get(table)).map(found -> homes.get(found.id));
+        for (JobName job : ledger.jobs().names()) {
+            SavedJob saved = SavedJob.parse(homeOf.apply(JobName.recordsOf(job.namespace()))
+                    .map(home ->
+                            home.transactions().named(job.transactionName()).cursor())
+                    .orElse(null));
+            saved.outputs().forEach(output -> require(tables.containsKey(output.table()), saved + " lacks an output"));
+            for (TableName table : tables.keySet()) {
+                Tablet home = homeOf.apply(table).orElseThrow();
+                SavedTransaction entry = home.transactions().named(job.transactionName());
+                SavedJob.Output output = saved.output(table);
+                boolean reserved = saved.lastOutputs().contains(output)
+                        && entry.token() == output.token()
+                        && entry.commits() == output.commits() - 1
+                        && JobRecords.reservedFor(entry.token(), home).stream()
+                                        .mapToLong(StagedBatch::rows)
+                                        .sum()
+                                == output.lastRows();
+                require(
+                        reserved || entry.commits() == output.commits() || !JobRecords.isOfAnOutput(table, entry),
+                        table + " was restored with " + entry + " beside " + saved);
+                if (reserved) {
+                    world.coverage().count("a job's unfinished commit was restored");
+                }
+            }
+        }
     }
 
     private static CompletableFuture<List<ShardState>> load(Replay<ShardState> replay, List<ShardId> shards) {

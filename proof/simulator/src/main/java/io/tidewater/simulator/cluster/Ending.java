@@ -1,5 +1,6 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
@@ -46,6 +47,11 @@ public final class Ending {
     /** With no client left to ask for it, what has been sealed is published and what has been dropped is removed. */
     public void awaitUnattendedWork() {
         awaitNone(
+                Promise.JobsReachEveryOutputOnce,
+                PATIENCE,
+                "commits that only some outputs have",
+                cluster.auditors().ledger().jobs()::torn);
+        awaitNone(
                 Promise.NoCheckpointState,
                 PATIENCE.plus(cluster.settings().mergeAge()),
                 "tablets with work left",
@@ -62,6 +68,7 @@ public final class Ending {
         var client = new Client(cluster, "last");
         for (Tablet tablet : tablets()) {
             if (tablet.isHome()
+                    && !tablet.ref().table().namespace().equals(JobName.RECORDS)
                     && !cluster.auditors()
                             .ledger()
                             .mayBeDropped(tablet.definition().id())) {

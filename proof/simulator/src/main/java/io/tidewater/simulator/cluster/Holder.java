@@ -47,7 +47,7 @@ public final class Holder {
                 .thenApply(writer -> new Holder(cluster.auditors(), writer, name, began));
     }
 
-    private static Transactions libraryOf(Client client) {
+    static Transactions libraryOf(Client client) {
         return new Transactions(client.router(), client.host(), BATCH_BYTES);
     }
 

@@ -71,7 +71,7 @@ public final class RandomRun {
         for (int machines = dice.pick(sizes); machines > 0; machines--) {
             cluster.addMachine();
         }
-        var workload = new Workload(cluster);
+        var workload = new Workload(cluster, Rollout.runIn(seed));
         var nemesis = new Nemesis(cluster, workload::clientNames, !backedUp);
         workload.start();
         nemesis.start();

@@ -5,11 +5,13 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.simulator.check.Batch;
+import io.tidewater.simulator.check.Ledger;
 import io.tidewater.simulator.check.Losses;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Holder;
+import io.tidewater.simulator.cluster.JobCopy;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Clients that write, checkpoint, scan and change a few tables at random, and are themselves paused and killed. */
 final class Workload {
@@ -36,6 +39,7 @@ final class Workload {
         OPEN_TRANSACTION(4),
         COMMIT(10),
         REPLACE(2),
+        RUN_JOB(4),
         DELETE(3),
         CHECKPOINT(10),
         SEAL(3),
@@ -71,6 +75,7 @@ final class Workload {
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
+    private final boolean upgraded;
     private final List<TableName> tables;
     private final List<Action> actions = new ArrayList<>();
     private final double meanGapMillis;
@@ -92,9 +97,12 @@ final class Workload {
 
     private int mostUnfinished = MOST_UNFINISHED;
     private int clientsMade;
+    private int jobsStopped;
     private boolean stopped;
 
-    Workload(Cluster cluster) {
+    /** @param upgraded whether the cluster begins at an earlier level */
+    Workload(Cluster cluster, boolean upgraded) {
+        this.upgraded = upgraded;
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.dice();
@@ -131,11 +139,13 @@ final class Workload {
         return unfinished.stream().map(Operation::what).toList();
     }
 
-    /** A listing is of no one table, and needs every shard. */
+    /** A listing or a job is of no one table, and needs other shards too. */
     List<String> unfinished(Predicate<TableName> of) {
         forgetFinished();
         return unfinished.stream()
-                .filter(operation -> operation.action != Action.LIST && of.test(operation.table))
+                .filter(operation -> operation.action != Action.LIST
+                        && operation.action != Action.RUN_JOB
+                        && of.test(operation.table))
                 .map(Operation::what)
                 .toList();
     }
@@ -183,6 +193,7 @@ final class Workload {
             case OPEN -> open(client, table);
             case OPEN_TRANSACTION -> openTransaction(client, table);
             case COMMIT, REPLACE -> commit(action, client, table);
+            case RUN_JOB -> runJob(client, table);
             case DELETE -> {
                 long least = recentRowId();
                 track(
@@ -268,6 +279,40 @@ final class Workload {
                 table,
                 Holder.open(cluster, client, table, name),
                 holder -> rest(new Idle(client, holder, began)));
+    }
+
+    /** Its copies often overlap. One whose output has been dropped is stopped for good, so the next takes another name. */
+    private void runJob(Client client, TableName input) {
+        int stoppedBefore = jobsStopped;
+        List<TableName> outputs = Stream.concat(
+                        Stream.of(dice.pick(tables)), tables.stream().filter(_ -> dice.chance(0.7)))
+                .distinct()
+                .toList();
+        int rows = dice.between(1, 12);
+        CompletableFuture<Long> run = JobCopy.open(cluster, client, "job" + stoppedBefore, List.of(input))
+                .thenCompose(copy -> copy.commit(outputs, rows))
+                .whenComplete((_, failure) -> {
+                    if (failure != null && TidewaterException.from(failure).code() == ErrorCode.OUTPUT_CHANGED) {
+                        jobsStopped = Math.max(jobsStopped, stoppedBefore + 1);
+                    }
+                });
+        track(Action.RUN_JOB, client, input, run);
+    }
+
+    private boolean jobMayFail(long began, ErrorCode code) {
+        Ledger ledger = cluster.auditors().ledger();
+        return ledger.losses().anySince(0)
+                || switch (code) {
+                    // Copies fence each other, and parts are kept for only a few seconds here.
+                    case TRANSACTION_FENCED, NO_SUCH_PART, COMMIT_FORGOTTEN -> true;
+                    case NO_SUCH_TABLE ->
+                        tables.stream().anyMatch(table -> mayFail(Action.SCAN, table, began, began, false, code));
+                    case OUTPUT_CHANGED -> ledger.mayHaveDroppedAny();
+                    case LIMIT_EXCEEDED -> tables.stream().anyMatch(table -> cluster.couldNotEncode(table, began));
+                    // Jobs need level 5.
+                    case BAD_REQUEST -> upgraded;
+                    default -> false;
+                };
     }
 
     private void rest(Idle idle) {
@@ -393,6 +438,9 @@ final class Workload {
     }
 
     private boolean mayFail(Action action, TableName table, long named, long began, boolean hadRival, ErrorCode code) {
+        if (action == Action.RUN_JOB) {
+            return jobMayFail(began, code);
+        }
         Losses losses = cluster.auditors().ledger().losses();
         boolean undone = losses.touchedSince(table, named);
         return switch (code) {

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.ForgetKeys.class, name = "forget-keys"),
     @JsonSubTypes.Type(value = LogRecord.Staged.class, name = "staged"),
     @JsonSubTypes.Type(value = LogRecord.Unstaged.class, name = "unstaged"),
+    @JsonSubTypes.Type(value = LogRecord.Reserve.class, name = "reserve"),
+    @JsonSubTypes.Type(value = LogRecord.Decide.class, name = "decide"),
     @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
     @JsonSubTypes.Type(value = LogRecord.MakeCut.class, name = "make-cut"),
     @JsonSubTypes.Type(value = LogRecord.Placed.class, name = "placed"),
@@ -264,6 +266,27 @@ public sealed interface LogRecord {
 
     /** At the home: no commit may have this batch any more, so its list and its {@code files} are garbage. */
     record Unstaged(TabletRef tablet, StagedBatch batch, List<String> files) implements OfTablet {}
+
+    /**
+     * At the home of a job's output: the job's transaction passes to a holder, as by a {@link Hold}, and these parts become its own.
+     *
+     * @param commits how many the transaction must have
+     */
+    @Since(5)
+    record Reserve(TabletRef tablet, String name, long token, long replaces, long commits, List<ReservedPart> parts)
+            implements OfTablet {}
+
+    record ReservedPart(String id, int batches) {}
+
+    /**
+     * At the table that keeps a job: decides a commit, which the job's outputs then make in any case.
+     *
+     * @param cursor a {@link SavedJob}
+     * @param digest tells a repeat from another commit with this number
+     */
+    @Since(5)
+    record Decide(TabletRef tablet, String name, long token, long number, String cursor, long digest)
+            implements OfTablet {}
 
     record Seal(TabletRef tablet) implements OfTablet {}
 

@@ -32,6 +32,10 @@ public record StagedBatch(
         return BatchDigest.chain(stagedAtMillis, index) >>> Integer.SIZE;
     }
 
+    public StagedBatch ownedBy(long holder) {
+        return new StagedBatch(part, index, holder, listKey, rows, stagedAtMillis, digest);
+    }
+
     public StagedBatch(String part, int index, long token, String listKey, long rows, long stagedAtMillis) {
         this(part, index, token, listKey, rows, stagedAtMillis, null);
     }

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard.calls;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -20,12 +19,10 @@ import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.CommitAttempt;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.RestoringTransaction;
+import io.tidewater.core.shard.state.StagedParts;
 import io.tidewater.core.shard.state.Tablet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, listing and deleting transactions, and committing staged parts. Their rows come as appends. */
@@ -36,9 +33,7 @@ public final class TransactionCalls {
     private final Publisher publisher;
     private final PublishWaiters waiters;
     private final Replacer replacer;
-
-    /** A commit may take longer than a call is held. It goes on, and the next copy joins it. */
-    private final Map<Call<?>, CompletableFuture<Reply>> underWay = new HashMap<>();
+    private final CallsUnderWay underWay = new CallsUnderWay();
 
     public TransactionCalls(
             ShardContext context,
@@ -93,21 +88,11 @@ public final class TransactionCalls {
     }
 
     public CompletableFuture<Reply> commit(Call.CommitParts call) {
-        return joinOrStart(call, () -> tryToCommit(call, null));
+        return underWay.joinOrStart(call, () -> tryToCommit(call, null));
     }
 
     public CompletableFuture<Reply> commit(Call.CommitIfUnchanged call) {
-        return joinOrStart(call, () -> tryToCommit(call.commit(), call.read()));
-    }
-
-    private CompletableFuture<Reply> joinOrStart(Call<?> call, Supplier<CompletableFuture<Reply>> start) {
-        CompletableFuture<Reply> reply = underWay.get(call);
-        if (reply == null) {
-            reply = start.get();
-            underWay.put(call, reply);
-            reply.whenComplete((_, _) -> underWay.remove(call));
-        }
-        return reply;
+        return underWay.joinOrStart(call, () -> tryToCommit(call.commit(), call.read()));
     }
 
     /** Whatever stopped this copy, an earlier one may be stored. Only the state after a write can say (rule R6). */
@@ -128,16 +113,10 @@ public final class TransactionCalls {
 
         return home.transactions()
                 .settled(CommitAttempt.of(call, home.staged()), home.formerSchemas())
-                .or(
-                        () -> call.parts().stream()
-                                .filter(part ->
-                                        home.staged().whole(part, call.token()).isEmpty())
-                                .findFirst()
-                                .map(
-                                        part -> new Outcome.Refused(
-                                                ErrorCode.NO_SUCH_PART,
-                                                call.table() + " has no staged part " + part
-                                                        + ", so nothing was committed. It is another table's, is committed already, or has waited longer than part-retention")));
+                .or(() -> call.parts().stream()
+                        .filter(part -> home.staged().whole(part, call.token()).isEmpty())
+                        .findFirst()
+                        .map(part -> StagedParts.noSuchPart(call.table(), part)));
     }
 
     private CompletableFuture<Outcome> publish(Tablet home, Call.CommitParts call, @Nullable String read) {

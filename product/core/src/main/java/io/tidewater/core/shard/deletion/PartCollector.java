@@ -2,8 +2,11 @@ package io.tidewater.core.shard.deletion;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Deadlines;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -12,10 +15,12 @@ import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -25,7 +30,7 @@ import java.util.stream.Stream;
 
 /**
  * Lets go of the staged parts that nobody will commit: those of a holder that has been fenced, and those that have waited too
- * long. The clock only chooses when. A record makes the garbage, and a commit that comes after it fails (rule R12). Runs on the loop.
+ * long. Parts that a job has reserved go only once the job's home has ruled out their commit. The clock only chooses when. A record makes the garbage, and a commit that comes after it fails (rule R12). Runs on the loop.
  */
 public final class PartCollector {
     private static final int AT_ONCE = 16;
@@ -86,9 +91,38 @@ public final class PartCollector {
     }
 
     private CompletableFuture<Void> collect(Tablet home, Predicate<StagedBatch> expired, Runnable stepped) {
+        List<StagedBatch> spent = spentIn(home, expired).toList();
+        Map<Long, JobName> jobs = JobRecords.holdersAmong(home.transactions().ofJobs());
+        CompletableFuture<Void> done = unstageAll(
+                home,
+                spent.stream().filter(batch -> !jobs.containsKey(batch.token())).toList(),
+                stepped);
+        for (var holder : jobs.entrySet()) {
+            List<StagedBatch> reserved = spent.stream()
+                    .filter(batch -> batch.token() == holder.getKey())
+                    .toList();
+            if (!reserved.isEmpty()) {
+                // Without an answer they wait for the next round. The job's own shard reports what holds it up.
+                var end = new Call.EndJobHolder(
+                        holder.getValue(), holder.getKey(), context.state().incarnation());
+                done = done.thenCompose(_ -> context.call(end, Deadlines.CALL).handle((_, failure) -> failure == null))
+                        .thenCompose(ended -> ended
+                                ? unstageAll(
+                                        home,
+                                        reserved.stream()
+                                                .filter(home.staged()::has)
+                                                .toList(),
+                                        stepped)
+                                : Futures.done());
+            }
+        }
+        return done;
+    }
+
+    private CompletableFuture<Void> unstageAll(Tablet home, List<StagedBatch> spent, Runnable stepped) {
         CompletableFuture<Void> done = Futures.done();
         for (List<StagedBatch> some :
-                spentIn(home, expired).gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+                spent.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
             done = done.thenCompose(_ -> Futures.all(
                             some.stream().map(batch -> unstage(home, batch)).toList()))
                     .thenRun(stepped);

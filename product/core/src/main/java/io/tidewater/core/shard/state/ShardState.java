@@ -283,6 +283,12 @@ public final class ShardState implements LogState {
             case LogRecord.Forget forget -> {
                 return tablet.transactions().forget(forget);
             }
+            case LogRecord.Reserve reserve -> {
+                return JobRecords.reserve(reserve, tablet, quotaBytes());
+            }
+            case LogRecord.Decide decide -> {
+                return JobRecords.decide(decide, tablet, quotaBytes(), writtenAtMillis);
+            }
             case LogRecord.ForgetKeys forget -> tablet.keys().forgetThrough(forget.throughMillis());
             case LogRecord.Staged staged -> {
                 return stage(staged, tablet);

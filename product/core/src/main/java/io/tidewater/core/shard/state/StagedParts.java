@@ -2,6 +2,7 @@ package io.tidewater.core.shard.state;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchDigest;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -104,6 +105,13 @@ public final class StagedParts {
         return whole ? Optional.of(found) : Optional.empty();
     }
 
+    public static Outcome noSuchPart(TableName table, Part part) {
+        return new Outcome.Refused(
+                ErrorCode.NO_SUCH_PART,
+                table + " has no staged part " + part
+                        + ", so nothing was committed. It is another table's, is committed already, or has waited longer than part-retention");
+    }
+
     long sizeBytes() {
         return (long) BATCH_BYTES * batches.size();
     }
@@ -175,7 +183,7 @@ public final class StagedParts {
         }
     }
 
-    boolean has(StagedBatch batch) {
+    public boolean has(StagedBatch batch) {
         return batch.equals(batches.get(Place.of(batch)));
     }
 

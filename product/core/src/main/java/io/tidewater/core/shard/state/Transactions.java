@@ -2,6 +2,7 @@ package io.tidewater.core.shard.state;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.AppendKind;
 import io.tidewater.core.format.record.LogRecord;
@@ -48,6 +49,12 @@ public final class Transactions {
 
     public List<SavedTransaction> entries() {
         return List.copyOf(entries.values());
+    }
+
+    /** Those of {@link #entries} that are jobs'. */
+    public List<SavedTransaction> ofJobs() {
+        return List.copyOf(entries.subMap(JobName.PREFIX, JobName.PREFIX + Character.MAX_VALUE)
+                .values());
     }
 
     /** A name that is not known has no holder and no commits. */
@@ -269,6 +276,8 @@ public final class Transactions {
     }
 
     private Outcome refuse(ErrorCode code, String name, String why) {
-        return new Outcome.Refused(code, "transaction \"" + name + "\" of " + table + " " + why);
+        String subject =
+                JobName.ofTransaction(name).map(job -> "job " + job).orElse("transaction \"" + name + "\" of " + table);
+        return new Outcome.Refused(code, subject + " " + why);
     }
 }

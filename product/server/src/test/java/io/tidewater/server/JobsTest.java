@@ -1,0 +1,105 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.job.JobState;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.client.Tidewater;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Jobs with several outputs on real nodes, from Java and over HTTP. */
+@ExtendWith(SharedCluster.Resolver.class)
+class JobsTest {
+    private final SharedCluster shared;
+
+    @AutoClose
+    private final Tidewater tidewater;
+
+    JobsTest(SharedCluster shared) {
+        this.shared = shared;
+        this.tidewater = Tidewater.connect(shared.first.address());
+    }
+
+    @Test
+    void onlyARunThatCommitsMovesTheInputsOn() {
+        List.of("air.flights", "air.detail", "air.summary").forEach(table -> tidewater.createTable(table, "id long"));
+        for (int run = 0; run < 3; run++) {
+            try (var flights = tidewater.stream("air.flights", "feed")) {
+                flights.append(List.of(Map.of("id", run)));
+            }
+            try (var job = tidewater.job("enrich", List.of("air.flights"))) {
+                RowBatch rows = job.newRows("air.flights").readAll();
+                job.append("air.detail", rows);
+                job.append("air.summary", List.of(Map.of("id", rows.rowCount())));
+                if (run == 1) {
+                    assertThatThrownBy(job::close).hasMessageContaining("not committed");
+                } else {
+                    job.commit();
+                }
+            }
+        }
+
+        assertThat(ids("air.detail")).containsExactlyInAnyOrder(0L, 1L, 2L);
+        assertThat(ids("air.summary")).containsExactlyInAnyOrder(1L, 2L);
+        assertThat(tidewater.listJobs("air")).extracting(JobState::commits).containsExactly(2L);
+    }
+
+    @Test
+    void overHttpACommitMayBeRepeatedThroughAnyNodeButNotChanged() {
+        Http http = shared.first;
+        List.of("curljob.in", "curljob.a", "curljob.b").forEach(http::createTable);
+        http.append("curljob.in", "s", 0, 2);
+        Supplier<JsonNode> open = () -> http.post("/v1/jobs/copy/open", "{\"inputs\": [\"curljob.in\"]}")
+                .ok();
+        Function<String, String> stage = table -> http.post("/v1/tables/" + table + "/parts", Http.rows(0, 2))
+                .ok()
+                .path("part")
+                .asText();
+        JsonNode first = open.get();
+        String handle = first.path("handle").asText();
+        String a = stage.apply("curljob.a");
+        String b = stage.apply("curljob.b");
+
+        assertThat(commit(http, handle, a, a).code()).isEqualTo("no_such_part");
+        assertThat(commit(http, handle, stage.apply("curljob.a"), b).code()).isEqualTo("commit_conflict");
+        assertThat(commit(http, handle.substring(0, handle.length() - 4), a, b).code())
+                .isEqualTo("bad_request");
+        assertThat(http.count("curljob.a")).isZero();
+        commit(http, handle, a, b).ok();
+        assertThat(open.get().at("/inputs/curljob.in/since")).isEqualTo(first.at("/inputs/curljob.in/position"));
+        commit(shared.second, handle, a, b).ok();
+        assertThat(commit(http, handle, a, "empty").code()).isEqualTo("commit_conflict");
+
+        assertThat(List.of(http.count("curljob.a"), http.count("curljob.b"))).containsOnly(2L);
+        assertThat(http.get("/v1/jobs?namespace=curljob")
+                        .ok()
+                        .at("/jobs/0/outputs/1/rows")
+                        .asLong())
+                .isEqualTo(2);
+        http.send("DELETE", "/v1/jobs/curljob.copy/tables/curljob.in", "").ok();
+        assertThat(open.get().at("/inputs/curljob.in/since").asText()).isEqualTo("start");
+        http.send("DELETE", "/v1/jobs/curljob.copy", "").ok();
+        assertThat(http.get("/v1/jobs/curljob.copy").code()).isEqualTo("no_such_job");
+    }
+
+    private static Http.Response commit(Http http, String handle, String a, String b) {
+        return http.post(
+                "/v1/jobs/copy/commit",
+                "{\"handle\": \"%s\", \"outputs\": {\"curljob.a\": [\"%s\"], \"curljob.b\": [\"%s\"]}}"
+                        .formatted(handle, a, b));
+    }
+
+    private List<Object> ids(String table) {
+        return tidewater.scan(table).readAll().rows().stream()
+                .<Object>map(row -> row.get("id"))
+                .toList();
+    }
+}

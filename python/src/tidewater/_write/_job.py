@@ -1,0 +1,220 @@
+"""A job with several inputs and outputs. The nodes see to it that its commit reaches every output."""
+
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import NoReturn, Self
+
+from .._errors import ErrorCode, TidewaterError
+from .._net._protocol import JOB_RECORDS, Message
+from .._net._router import Router
+from .._net._session import Session
+from .._read._results import Receipt, Scan
+from .._tables import Tables
+from .._values._fitting import ArrowStream, Rows
+from ._parts import Part, PartWriter, start
+from ._transaction import draw_token
+
+
+@dataclass(frozen=True)
+class JobOutput:
+    """What a job has written to one table. It is `finishing` until the last commit is known to be there."""
+
+    commits: int
+    rows: int
+    finishing: bool
+
+
+@dataclass(frozen=True)
+class JobState:
+    """What the cluster remembers of a job. `inputs` has the position up to which it has read each table."""
+
+    name: str
+    commits: int
+    inputs: dict[str, str]
+    outputs: dict[str, JobOutput]
+    problem: str | None
+
+    @classmethod
+    def from_reply(cls, state: Message) -> Self:
+        inputs = {each["table"]: each["position"] for each in state["inputs"]}
+        outputs = {
+            each["table"]: JobOutput(each["commits"], each["rows"], each["finishing"]) for each in state["outputs"]
+        }
+        return cls(state["job"], state["commits"], inputs, outputs, state.get("problem"))
+
+
+def full_name(name: str, inputs: Sequence[str] = ()) -> str:
+    """A name without a namespace takes that of the job's first input."""
+    if "." in name:
+        return name
+    if not inputs:
+        raise TidewaterError(ErrorCode.BAD_REQUEST, f"give the job's name with its namespace, as NAMESPACE.{name}")
+    return f"{inputs[0].partition('.')[0]}.{name}"
+
+
+@dataclass(frozen=True)
+class Jobs:
+    router: Router
+
+    async def open(self, job: str) -> Message:
+        """Each try names the holder that it fences, so one that arrives late cannot fence a newer holder."""
+        replaces = 0
+        while True:
+            reply = await self.router.call({"op": "open_job", "job": job, "token": draw_token(), "replaces": replaces})
+            state: Message = reply["state"]
+            if reply["opened"]:
+                return state
+            replaces = state["token"]
+
+    async def states(self, namespace: str | None) -> list[Message]:
+        if namespace is None:
+            tables = await Tables(self.router).names(JOB_RECORDS)
+            return [state for table in tables for state in await self.states(table.partition(".")[2])]
+        return list((await self.router.call({"op": "list_jobs", "namespace": namespace}))["jobs"])
+
+    async def forget(self, job: str, only: str | None) -> None:
+        states = await self.states(full_name(job).partition(".")[0])
+        if (state := next((each for each in states if each["job"] == job), None)) is None:
+            raise TidewaterError(ErrorCode.NO_SUCH_JOB, f"there is no job {job}")
+        if only is not None and all(each["table"] != only for each in state["inputs"] + state["outputs"]):
+            raise TidewaterError(ErrorCode.BAD_REQUEST, f"job {job} knows nothing of {only}")
+        call = {"op": "forget_job", "job": job, "only": only}
+        await self.router.call(call | {"token": draw_token(), "replaces": state["token"]})
+
+
+class Job:
+    """One run of a job. Leaving its `with` block commits it, unless an exception ends the block. Thread-safe.
+
+    The commit stores the rows of all the outputs and the inputs' positions, or nothing. So each input row counts in
+    exactly one run, however runs are killed or overlap.
+    """
+
+    def __init__(
+        self, session: Session, opened: Message, receipts: list[Receipt], new_part: Callable[[str], PartWriter]
+    ) -> None:
+        self._session = session
+        self._state = JobState.from_reply(opened)
+        self._token: int = opened["token"]
+        self._receipts = {receipt.table: receipt for receipt in receipts}
+        self._new_part = new_part
+        self._read: dict[str, str] = {}
+        self._own: dict[str, PartWriter] = {}
+        self._parts: dict[str, list[Part]] = {}
+        self._ended = False
+        self._failure: str | None = None
+        self._lock = threading.RLock()
+
+    @property
+    def commits(self) -> int:
+        """The number of the job's last commit before this run, or 0."""
+        return self._state.commits
+
+    def receipt(self, table: str) -> Receipt:
+        """The version of an input that this run sees. Use it to read a whole table, such as one to join with."""
+        if table not in self._receipts:
+            raise TidewaterError(ErrorCode.BAD_REQUEST, f"{table} is not among the inputs that {self} was opened with")
+        return self._receipts[table]
+
+    def new_rows(
+        self,
+        table: str,
+        columns: Sequence[str] | None = None,
+        *,
+        where: str | None = None,
+        include_replacements: bool = False,
+    ) -> Scan:
+        """The input's rows that no earlier commit has read. Those that `where` leaves out count as read too.
+
+        The commit moves on only the inputs for which this was called.
+        """
+        receipt, since = self.receipt(table), self._state.inputs.get(table)
+        rows = receipt.scan(columns, where=where, since=since, include_replacements=include_replacements)
+        with self._step("a read has failed"):
+            self._read[table] = receipt.position
+        return rows
+
+    def append(self, table: str, rows: Rows | Iterable[ArrowStream]) -> None:
+        """Adds any number of rows to the commit. A reader or a generator is read a little at a time.
+
+        A failure ends the run, since a commit without these rows would leave this output behind the others.
+        """
+        with self._step("an append has failed"):
+            if table not in self._own:
+                self._own[table] = self._new_part(table)
+            self._own[table].append(rows)
+
+    def append_parts(self, table: str, parts: Iterable[str]) -> None:
+        """Adds the parts that `stage` gave, in any process."""
+        with self._step("an append has failed"):
+            self._parts.setdefault(table, []).extend(
+                [Part.parse(text) for text in ([parts] if isinstance(parts, str) else parts)]
+            )
+
+    def commit(self) -> int:
+        """Ends the run, and returns the commit's number once every output has it.
+
+        It raises `transaction_fenced`, with nothing stored, if another copy has opened the job since.
+        """
+        with self._step("its commit has not succeeded"):
+            self._ended = True
+            for writer in self._own.values():
+                writer.send_held()
+            for table, writer in self._own.items():
+                self._parts.setdefault(table, []).append(writer.finish())
+            named = {table: [part._asdict() for part in parts if part.batches] for table, parts in self._parts.items()}
+            call = {
+                "op": "commit_job",
+                "job": self._state.name,
+                "token": self._token,
+                "number": self.commits + 1,
+                "inputs": [{"table": table, "position": position} for table, position in self._read.items()],
+                "outputs": [{"table": table, "parts": parts} for table, parts in named.items() if parts],
+            }
+            start(self._session, call)()
+            return self.commits + 1
+
+    def abandon(self) -> None:
+        """Ends the run on purpose without a commit. The next run reads the same rows."""
+        self._ended = True
+
+    @contextmanager
+    def _step(self, failure: str) -> Iterator[None]:
+        """Refuses to go on after a step has failed. Steps can nest, since a generator of rows may read or append."""
+        if self._session.process != os.getpid():
+            raise TidewaterError(ErrorCode.BAD_REQUEST, _OF_ONE_PROCESS)
+        with self._lock:
+            if fault := "it has ended" if self._ended else self._failure:
+                raise TidewaterError(ErrorCode.BAD_REQUEST, f"this run of {self} cannot go on: {fault}. Run it again")
+            try:
+                yield
+            except BaseException:
+                self._failure = failure
+                raise
+
+    def __str__(self) -> str:
+        return f"job {self._state.name}"
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(_OF_ONE_PROCESS)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, _: object) -> None:
+        if self._ended or self._session.process != os.getpid():
+            return
+        if error is None:
+            self.commit()
+            return
+        self.abandon()
+        # `sys.exit(0)` says that all went well, which is untrue if it leaves out rows.
+        appended = self._parts or any(writer.rows for writer in self._own.values())
+        if isinstance(error, SystemExit) and not error.code and appended:
+            why = f"rows were appended to {self}, and sys.exit left them uncommitted: call commit or abandon first"
+            raise TidewaterError(ErrorCode.BAD_REQUEST, why)
+
+
+_OF_ONE_PROCESS = "a job's run belongs to the process that opened it: have others call stage, and append their parts"

@@ -1,0 +1,126 @@
+"""What a job with several outputs commits, and what it refuses."""
+
+import sys
+import uuid
+from dataclasses import dataclass
+
+import pytest
+
+import tidewater
+from tidewater import ErrorCode, JobOutput, TidewaterError
+
+NODES = 1
+
+
+@dataclass
+class Pipeline:
+    tw: tidewater.Client
+    namespace: str
+
+    def __getitem__(self, table: str) -> str:
+        return f"{self.namespace}.{table}"
+
+    def send(self, table: str, *ids: int) -> None:
+        with self.tw.stream(self[table], "feed") as stream:
+            stream.append([{"id": each} for each in ids])
+
+    def open(self) -> tidewater.Job:
+        return self.tw.job("copy", inputs=[self["a"], self["b"]])
+
+    def copy(self, job: tidewater.Job, inputs: str = "ab") -> None:
+        for source in inputs:
+            for output in "xy":
+                job.append(self[output], job.new_rows(self[source]))
+
+    def run(self, inputs: str = "ab") -> None:
+        with self.open() as job:
+            self.copy(job, inputs)
+
+    def outputs(self) -> list[list[int]]:
+        return [sorted(self.tw.scan(self[table]).to_arrow()["id"].to_pylist()) for table in "xy"]
+
+
+@pytest.fixture
+def line(tw: tidewater.Client) -> Pipeline:
+    line = Pipeline(tw, f"n{uuid.uuid4().hex}")
+    for table in "abxy":
+        tw.create_table(line[table], {"id": "int64"})
+    line.send("a", 1)
+    line.send("b", 2)
+    return line
+
+
+def test_an_input_that_a_run_does_not_read_keeps_its_rows_for_the_next(line: Pipeline) -> None:
+    line.run("a")
+    assert line.outputs() == [[1], [1]]
+    line.run()
+    line.run()
+    assert line.outputs() == [[1, 2], [1, 2]]
+    [state] = line.tw.list_jobs(line.namespace)
+    assert (state.name, state.commits, state.outputs[line["x"]]) == (line["copy"], 3, JobOutput(2, 2, False))
+    assert state in line.tw.list_jobs()
+    assert line.tw.list_tables(line.namespace) == [line[table] for table in "abxy"]
+
+
+def test_a_run_that_goes_wrong_stores_nothing(line: Pipeline) -> None:
+    with pytest.raises(ZeroDivisionError), line.open() as job:
+        line.copy(job)
+        raise ZeroDivisionError
+    with pytest.raises(TidewaterError, match="an append has failed"), line.open() as job:
+        line.copy(job)
+        with pytest.raises(TidewaterError, match="id"):
+            job.append(line["y"], [{"id": "no number"}])
+    with pytest.raises(TidewaterError, match=r"sys\.exit"), line.open() as job:
+        line.copy(job)
+        sys.exit(0)
+    with pytest.raises(TidewaterError) as refusal, line.open() as job:
+        line.copy(job)
+        line.open().abandon()
+    assert refusal.value.code is ErrorCode.TRANSACTION_FENCED
+    assert line.outputs() == [[], []]
+    line.run()
+    assert line.outputs() == [[1, 2], [1, 2]]
+
+
+def test_parts_of_other_tasks_and_a_change_of_columns_go_through(line: Pipeline) -> None:
+    with line.open() as job:
+        line.copy(job)
+        job.append_parts(line["x"], [line.tw.stage(line["x"], [{"id": 7}]), line.tw.stage(line["x"], [])])
+        line.tw.add_column(line["y"], "note", "string")
+    assert line.outputs() == [[1, 2, 7], [1, 2]]
+
+
+def test_tables_that_were_made_again_stop_the_job_until_it_forgets_them(line: Pipeline) -> None:
+    line.run()
+    for table, code in (("y", ErrorCode.OUTPUT_CHANGED), ("a", ErrorCode.BAD_POSITION)):
+        line.tw.drop_table(line[table])
+        line.tw.create_table(line[table], {"id": "int64"})
+        line.send("a", 3 if table == "y" else 4)
+        with pytest.raises(TidewaterError) as refusal:
+            line.run()
+        assert refusal.value.code is code
+        line.tw.forget_job_table(line["copy"], line[table])
+        line.run()
+    assert line.outputs() == [[1, 2, 3, 4], [3, 4]]
+
+
+def test_a_job_reads_everything_again_only_once_it_is_deleted(line: Pipeline) -> None:
+    line.run()
+    with (
+        pytest.raises(TidewaterError, match=f"open it as {line['copy']}"),
+        line.tw.job("elsewhere.copy", inputs=[line["a"]]) as job,
+    ):
+        line.copy(job, "a")
+    line.tw.drop_table(f"_jobs.{line.namespace}")
+    with pytest.raises(TidewaterError, match="transaction delete"):
+        line.run()
+    for table in "xy":
+        line.tw.delete_transaction(line[table], f"tidewater-job:{line['copy']}")
+    line.run()
+    line.tw.delete_job(line["copy"])
+    line.run("a")
+    assert line.outputs() == [[1, 1, 1, 2, 2]] * 2
+    with pytest.raises(TidewaterError, match="there is no job"):
+        line.tw.delete_job(line["other"])
+    with pytest.raises(TidewaterError, match="a job's own transaction"):
+        line.tw.transaction(line["x"], f"tidewater-job:{line['copy']}")
