@@ -128,7 +128,7 @@ Trino refuses a metadata file that was registered in another catalog unless its 
 | **Spell the marks in hex digits** | Chosen. It fits the pattern as it was read in Trino's source, but has not been run there |
 
 The name is `<epoch>-<shard>-<upload>-f5<flags>-<raw bytes>-<suffix>.metadata.json`. A shard's `a` and `b` are hex digits already, and the suffix is today's.
-`flags` is one hex digit: 1 for outdated, 2 for legible and 4 for whole. `raw bytes` is decimal, and 0 if there are none. An earlier name always has a `v`, so the two cannot be confused. Other files keep their names.
+`flags` is one hex digit: 1 for outdated, plus 2 for legible. `raw bytes` is decimal, and 0 if there are none. An earlier name always has a `v`, so the two cannot be confused. Other files keep their names.
 
 ```cddl
 base = {..., ? name_form: int}                             ; 5 if metadata_key has the new form

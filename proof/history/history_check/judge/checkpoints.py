@@ -81,10 +81,12 @@ def misleading_versions_are_withheld(facts: Facts) -> Cases:
     ]
     # A dropped column marks a version too, and turns nobody away.
     pruned = {each.request["table_id"] for each in facts.of("put")}
+    # So does a column that release 0.4 added, and the mark may outlast that release's nodes.
+    rolled = any(each.request["fault"] == "roll" for each in facts.of("fault"))
     for event, version in offers:
         if event.sent > facts.upgraded and not version.get("withheld"):
             location = version["metadata_location"]
-            marked = OLD_FILES in location and version["table_id"] not in pruned
+            marked = OLD_FILES in location and version["table_id"] not in pruned and not rolled
             yield (
                 f"{event} gave {location}: {misread.get(location, 'it has older files')}"
                 if marked or location in misread
