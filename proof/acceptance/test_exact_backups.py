@@ -63,9 +63,18 @@ def test_a_backup_replaces_each_of_its_copies_that_is_damaged(frail: FrailCluste
         copies = objects(frail, "vault/files/")
         for key, data in copies.items():
             on_key(frail, "PUT", key, damage(data))
-        report = frail.json(*BACK_UP)
+        report = frail.json(*BACK_UP, "--keep-runs=0s")
         assert sorted(objects(frail, "vault/files/").values()) == sorted(copies.values())
         assert report["copies_replaced"] == len(copies)
+
+    # An earlier run names the old copies, so those are put right too.
+    for number, key in enumerate(objects(frail, "vault/files/")):
+        if number % 2:
+            on_key(frail, "PUT", key, b"damaged")
+        else:
+            on_key(frail, "DELETE", key)
+    frail.run(*BACK_UP)
+    assert frail.json("restore", "--from", VAULT, "--run", str(report["run"]), "--store", f"{NEW}-earlier")["rows"] == 2
 
     paths: list[str] = []
     frail.proxy.mischief = lambda request: paths.append(request.path)

@@ -21,6 +21,7 @@ earlier ones stay, so a deletion that lands late still removes only what no late
 - A wrong clock could have dated an old run after a newer one, and the newer would have gone first. Each run now brings such dates back to its own time.
 
 Dropped tables keep their own mechanism, since each run checks their copies, and a restore finds them by name. Earlier runs' own copies are not checked again: nothing could replace them.
+A run that replaces a damaged copy stores it under a new key, which at first left every earlier run naming the damaged one. An existing test showed that, and the run now writes both keys.
 
 **The price.** Erased rows now stay in a backup for a week unless a run is given `--keep-runs 0s`, and the backup holds a week of the cluster's rewrites. I first had one flag for runs and dropped tables. An existing test showed what that loses:
 an operator could no longer erase deleted rows at the next run and still be safe from a mistaken drop. So there are two, and `--keep-runs` follows `--keep-dropped`, so that the command which erased a dropped table in 0.4 still does. The list is a field of level 5, so 0.4 and 0.3 refuse the prefix and cannot delete what they do not know. That let the writing of a second entry for 0.3 go.

@@ -132,8 +132,9 @@ final class Copier {
 
     private CompletableFuture<Held> add(Wanted object, Source.Batch batch) {
         return checked(object, batch.fetch(object.key))
-                .thenCompose(bytes ->
-                        stock.add(object.key, object.packBytes, bytes).thenApply(copy -> new Held(copy, bytes)));
+                .thenCompose(bytes -> stock.repairEarlierCopy(object.key, object.packBytes, bytes)
+                        .thenCompose(_ -> stock.add(object.key, object.packBytes, bytes))
+                        .thenApply(copy -> new Held(copy, bytes)));
     }
 
     private CompletableFuture<byte[]> checked(Wanted object, CompletableFuture<byte[]> reading) {

@@ -54,6 +54,9 @@ final class Stock {
     /** The copies that the last backup has of dropped tables. A live table that used one would leave a gap in the runs that name it. */
     private final Map<String, Copy> ofDroppedTables = new HashMap<>();
 
+    /** The copies that the last backup names and the store has lost, by original key. */
+    private final Map<String, Copy> missing = new HashMap<>();
+
     /** Those of unfinished runs that this one has not used yet. */
     private final Set<Copy> leftovers = new LinkedHashSet<>();
 
@@ -120,7 +123,7 @@ final class Stock {
 
     private synchronized void noteIndexed(int number, IndexPart part, boolean isOfDroppedTables) {
         Map<String, Copy> known = isOfDroppedTables ? ofDroppedTables : usable;
-        part.copies().filter(listed::contains).forEach(copy -> known.put(copy.original(), copy));
+        part.copies().forEach(copy -> (listed.contains(copy) ? known : missing).put(copy.original(), copy));
         for (IndexPart.IndexedTable table : part.tables()) {
             formerTables.put(table.definition().id(), number);
             if (listed.containsAll(table.baseObjects())) {
@@ -228,6 +231,22 @@ final class Stock {
             }
             return copy;
         });
+    }
+
+    /**
+     * Puts sound bytes in the place of an object's damaged or missing copy, if there was one, since earlier runs still name it. This run
+     * does not rely on that key, whose deletion may be on its way. To be called before the object is {@linkplain #add added}.
+     */
+    CompletableFuture<Void> repairEarlierCopy(String original, int packBytes, byte[] bytes) {
+        Copy earlier;
+        synchronized (this) {
+            earlier = usable.getOrDefault(original, missing.get(original));
+            if (earlier == null || earlier.packBytes() != packBytes) {
+                return Futures.done();
+            }
+            listed.add(earlier);
+        }
+        return shop.upload(backup, earlier.key(), bytes);
     }
 
     /** The backup that this run makes needs these. */
