@@ -24,6 +24,8 @@ Earlier entries say that no sink can tell what an operator did. That was wrong: 
 
 **Retention.** A missing offset is normal in Kafka, so a jump proves nothing. Records after a jump are taken once the leader says that it still has the offset where the jump began, and each commit asks the same.
 That costs two requests for a poll that begins after a marker or a filtered record. Asking only when rows are sent would be cheaper, but a real gap would then also cost the rows in hand, which Kafka no longer has.
+One task took 600,000 small JSON records from one partition on loopback, on four shared cores, with the two jars alternating. Leaving out each worker's first run, plain records took 1.54 to 1.93 s with 0.4 and 1.42 to 1.57 s now.
+Where a filter dropped the first record of every poll, which is the worst case, 0.4 took 1.22 to 1.74 s and this takes 1.88 to 2.25 s. That is about 0.5 ms for each poll, and a real network will add two round trips.
 Connect never counts a marker at the end of a quiet partition, which would look like a lost record once it expired. So the sink reads past such markers with its own consumer.
 
 **The upgrade.** A partition without a record takes one from 0.4's commit: its place, its start, and its ledger's offsets. The ledger names tables by a hash, so the sink lists the tables that its settings can reach.
@@ -31,6 +33,8 @@ A table that a field names, and that was dropped under 0.4, cannot be found so, 
 
 **Cost.** A reset no longer stores dead letters or skipped records that a table has passed: they are sent again instead. A move to a mirror needs its offsets set, even where MirrorMaker has translated them.
 A task's start lists the streams of every table that its partitions feed. A table that is restored under a running task, and gets no record, waits for the next start.
+
+The aim was a sink of under 4,199 lines, and it was missed: this change left about 4,400. The guesses that went were about as long as the record, its pages, the hook, the stops' messages and the reader of 0.4's commits.
 
 **Tests.** `ProgressTest` draws restores, resets, sets and elections in any order, and requires every record that no set has excused, once. One of its first 50 seeds found a wrong guess: a skip began at the record's place, so a set just after a reset marked stored rows as skipped, and a later refill left them out. A skip now begins after the highest cursor.
 `test_kafka.py` upgrades from a real 0.4 worker, restores a backup, and deletes records under the sink.
