@@ -111,7 +111,8 @@ def test_the_recipe_through_kills_rebalances_a_reset_and_a_new_topic(
 ) -> None:
     install, submit = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/kafka.md").read_text(), re.DOTALL)
     build, copy = install.splitlines()
-    assert build.removeprefix("mvn ") in (ROOT / "scripts/test").read_text(), "it runs that before any suite"
+    packaging = build.removeprefix("mvn ").replace("connectors/kafka", '"$module"')
+    assert packaging in (ROOT / "scripts/package").read_text(), "the tarball's jar is built the same way"
     subprocess.run(["bash", "-c", copy.replace("/opt/kafka/plugins", str(kafka.plugins))], cwd=ROOT, check=True)
     urls, authority = secured.env["TIDEWATER_URL"], tmp_path / "tls-ca"
     worker = kafka.start_worker("first")

@@ -143,7 +143,8 @@ def test_the_recipe_through_a_killed_driver_and_a_replayed_epoch(
     spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
 ) -> None:
     build = recipe("sh").partition("#")[0].strip()
-    assert build.removeprefix("mvn ") in (ROOT / "scripts/test").read_text(), "it runs that before any suite"
+    packaging = build.removeprefix("mvn ").replace("connectors/engines", '"$module"')
+    assert packaging in (ROOT / "scripts/package").read_text(), "the tarball's jar is built the same way"
     for table in ("web.visits", "web.clicks"):
         secured.create(table, "id long not null, url string")
     source, checkpoint = tmp_path / "source", tmp_path / "checkpoint"
