@@ -24,9 +24,10 @@ A copy of a staging call that came after its commit was forgotten staged the par
 | Remember committed parts for longer | Any bound can be outwaited |
 | The staging call names a log position, and the owner keeps a horizon | It needs a stored field, a new field in every append, and a way for long tasks to refresh it |
 | A third field in the part's text | A driver of 0.4 would refuse the names that newer tasks, or the HTTP route, hand to it |
-| **A stamp within the id** | chosen. Nothing new is stored, and old committers pass it on and are protected too |
+| **A stamp within the id** | chosen. Old committers pass it on and are protected too |
 
-The stamp is a hash of when each batch was staged. A late copy is staged at another time, answers to no name, and expires as garbage. Nodes give stamps from level 5, since
+The stamp is a hash of the key of each batch's upload. A late copy has another upload, answers to no name, and expires as garbage. I first worked it out from the time of staging, so that nothing new would be stored.
+But a restore gives staged batches new times and new keys, and their names then stopped working, so the stamp is stored. Nodes give stamps from level 5, since
 an owner of 0.4 would not find the stamped id. A part that a client of 0.4 stages has no stamp, and keeps the old limit of an hour.
 
 ## A batch names its schema

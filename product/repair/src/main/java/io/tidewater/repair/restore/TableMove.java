@@ -322,7 +322,8 @@ final class TableMove implements BaseCopier.Target {
                             listKey,
                             old.rows(),
                             cluster.nowMillis(),
-                            old.digest()));
+                            old.digest(),
+                            old.stamp()));
                 });
     }
 

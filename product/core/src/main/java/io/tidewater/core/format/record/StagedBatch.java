@@ -1,6 +1,5 @@
 package io.tidewater.core.format.record;
 
-import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.core.format.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param token that of the only holder who may commit it, or 0 if any may
  * @param listKey a {@link FileList}, so that a manifest's size does not depend on columns or partitions
  * @param digest tells a repeat from other rows
+ * @param stamp 32 bits that tell this staging from a later one of the same batch. Its part's name depends on them, so a restore keeps them
  */
 public record StagedBatch(
         String part,
@@ -18,7 +18,8 @@ public record StagedBatch(
         String listKey,
         long rows,
         long stagedAtMillis,
-        @Since(4) @Nullable StagedDigest digest) {
+        @Since(4) @Nullable StagedDigest digest,
+        @Since(5) @Nullable Long stamp) {
     /** The hash of all its rows, as they were read in that schema. */
     public record StagedDigest(int schemaId, long hash) {
         public static @Nullable StagedDigest of(LogRecord.Append batch) {
@@ -27,16 +28,11 @@ public record StagedBatch(
         }
     }
 
-    /** 32 bits that tell this staging from a later one of the same batch. They do not depend on keys, which a restore may change. */
-    public long stamp() {
-        return BatchDigest.chain(stagedAtMillis, index) >>> Integer.SIZE;
-    }
-
     public StagedBatch ownedBy(long holder) {
-        return new StagedBatch(part, index, holder, listKey, rows, stagedAtMillis, digest);
+        return new StagedBatch(part, index, holder, listKey, rows, stagedAtMillis, digest, stamp);
     }
 
     public StagedBatch(String part, int index, long token, String listKey, long rows, long stagedAtMillis) {
-        this(part, index, token, listKey, rows, stagedAtMillis, null);
+        this(part, index, token, listKey, rows, stagedAtMillis, null, null);
     }
 }

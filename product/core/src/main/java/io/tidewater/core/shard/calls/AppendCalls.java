@@ -237,10 +237,8 @@ public final class AppendCalls {
             return Replies.of(outcome);
         }
 
-        /** A node of release 0.4 would not find a part by its stamped name. */
         private @Nullable Long stamp() {
             return call.kind() instanceof AppendKind.PartBatch part
-                            && context.env().level().current() >= 5
                     ? tablet().staged().stampOf(part.partId(), (int) part.index())
                     : null;
         }

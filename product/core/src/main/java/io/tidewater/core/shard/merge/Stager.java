@@ -18,14 +18,17 @@ import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each batch of a part into data files, on the workers that passes use, and logs it as staged. The rows are held only
@@ -96,6 +99,15 @@ public final class Stager {
         return staging.outcome;
     }
 
+    /** No two stagings share a list's key. Below level 5 there is no stamp, since a node of 0.4 would not find a part by its stamped name. */
+    private @Nullable Long stampFor(String listKey) {
+        return context.env().level().current() >= 5
+                ? UUID.nameUUIDFromBytes(listKey.getBytes(StandardCharsets.UTF_8))
+                                .getMostSignificantBits()
+                        >>> Integer.SIZE
+                : null;
+    }
+
     /** For a call that has no write of its own to prove the claim (rule R6). */
     private CompletableFuture<Outcome> confirmed(Outcome outcome) {
         return context.log().barrier(ShardLog.Pace.GATHER).thenApply(_ -> outcome);
@@ -151,7 +163,8 @@ public final class Stager {
                                                                 context.env()
                                                                         .loop()
                                                                         .wallMillis()),
-                                                        StagedBatch.StagedDigest.of(batch));
+                                                        StagedBatch.StagedDigest.of(batch),
+                                                        stampFor(listKey));
                                                 return context.log()
                                                         .submit(
                                                                 new LogRecord.Staged(

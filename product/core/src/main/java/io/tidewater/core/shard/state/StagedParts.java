@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -82,7 +83,7 @@ public final class StagedParts {
         return batches.isEmpty();
     }
 
-    /** The stamp of this batch, if it is staged. */
+    /** The stamp of this batch, if it is staged and has one. */
     public @Nullable Long stampOf(String part, int index) {
         StagedBatch batch = batches.get(new Place(part, index));
         return batch == null ? null : batch.stamp();
@@ -95,8 +96,9 @@ public final class StagedParts {
                 List.copyOf(batches.subMap(new Place(id, 0), true, new Place(id, Integer.MAX_VALUE), true)
                         .values());
         boolean sameStaging = part.id().equals(id)
-                || part.equals(part.stamped(
-                        found.stream().mapToLong(StagedBatch::stamp).sum()));
+                || part.equals(part.stamped(found.stream()
+                        .mapToLong(batch -> Objects.requireNonNullElse(batch.stamp(), 0L))
+                        .sum()));
         boolean whole = sameStaging
                 && found.size() == part.batches()
                 && found.stream()

@@ -177,13 +177,13 @@ class TransactionsTest {
     @Test
     void aPartThatALateCopyStagesAgainDoesNotAnswerToItsName() {
         String id = Part.idFrom(new UUID(1, 2).toString());
-        var first = new StagedBatch(id, 0, 0, "first", 5, 1000);
-        Part name = new Part(id, 1).stamped(first.stamp());
+        var first = new StagedBatch(id, 0, 0, "first", 5, 0, null, 1000L);
+        Part name = new Part(id, 1).stamped(1000);
         log(new LogRecord.Staged(HOME, first, 1, 40));
         assertThat(home().staged().whole(name, 1)).contains(List.of(first));
         log(new LogRecord.Unstaged(HOME, first, List.of()));
 
-        log(new LogRecord.Staged(HOME, new StagedBatch(id, 0, 0, "late", 5, 1001), 2, 40));
+        log(new LogRecord.Staged(HOME, new StagedBatch(id, 0, 0, "late", 5, 0, null, 1001L), 2, 40));
 
         assertThat(home().staged().isEmpty()).isFalse();
         assertThat(home().staged().whole(name, 1)).isEmpty();
@@ -191,7 +191,8 @@ class TransactionsTest {
 
     private boolean isStagedAgainAfterManyCommitsAnd(Duration delay) {
         List<StagedBatch> batches = IntStream.range(0, 100)
-                .mapToObj(n -> new StagedBatch("part" + n, 0, 0, "list" + n, 5, 0, new StagedBatch.StagedDigest(0, n)))
+                .mapToObj(n ->
+                        new StagedBatch("part" + n, 0, 0, "list" + n, 5, 0, new StagedBatch.StagedDigest(0, n), null))
                 .toList();
         for (int n = 0; n < batches.size(); n++) {
             log(new LogRecord.Staged(HOME, batches.get(n), n + 1, 40));
@@ -271,7 +272,7 @@ class TransactionsTest {
     }
 
     private static StagedBatch batch(int index, String listKey) {
-        return new StagedBatch("part", index, 0, listKey, 5, 0, new StagedBatch.StagedDigest(0, 7));
+        return new StagedBatch("part", index, 0, listKey, 5, 0, new StagedBatch.StagedDigest(0, 7), null);
     }
 
     private void hold(long token) {
