@@ -68,7 +68,7 @@ class WriteSpecimens {
             return path.hashCode() & Integer.MAX_VALUE;
         } else if (raw == long.class || raw == Long.class) {
             return Long.MAX_VALUE / 2 + path.hashCode();
-        } else if (raw == boolean.class) {
+        } else if (raw == boolean.class || raw == Boolean.class) {
             return true;
         } else if (raw == String.class) {
             return path;

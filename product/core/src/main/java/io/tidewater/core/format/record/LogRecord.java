@@ -244,8 +244,15 @@ public sealed interface LogRecord {
      *
      * @param append as it would have been logged, but with an empty batch
      * @param batchBytes the size of the batch that it stands for
+     * @param inOrder whether its rows must stay behind those that were logged before it
      */
-    record Uploaded(Append append, int batchBytes, String key, long upload, int sizeBytes) implements OfTablet {
+    record Uploaded(
+            Append append,
+            int batchBytes,
+            String key,
+            long upload,
+            int sizeBytes,
+            @Since(5) @Nullable Boolean inOrder) implements OfTablet {
         @Override
         public TabletRef tablet() {
             return append.tablet();

@@ -97,7 +97,12 @@ public final class LargeBatches {
                 context, List.of(source), pool, context.dueNow(tablet.ref().table()), pack -> {
                     context.counters().increment(Counters.Count.LARGE_BATCHES);
                     return log.apply(new LogRecord.Uploaded(
-                            append.withoutBatch(), rows.sizeBytes(), pack.key(), pack.upload(), pack.sizeBytes()));
+                            append.withoutBatch(),
+                            rows.sizeBytes(),
+                            pack.key(),
+                            pack.upload(),
+                            pack.sizeBytes(),
+                            context.env().level().current() >= 5 ? true : null));
                 });
         return uploads.watch(tablet.ref().table(), outcome);
     }

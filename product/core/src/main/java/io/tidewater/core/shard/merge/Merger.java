@@ -281,7 +281,7 @@ public final class Merger {
                     Math.min(
                             context.settings().passBytes(),
                             PassFiles.PIECES_AT_ONCE * PassChunk.mostBytes(context.settings())),
-                    rows.unmergedBytes() - (triggeredThrough == rows.open() ? 0 : rows.openBytes()));
+                    rows.bytesThrough(Math.max(triggeredThrough, rows.sealedThrough())));
         }
 
         @Override

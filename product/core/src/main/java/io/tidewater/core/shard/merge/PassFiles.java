@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -41,15 +43,18 @@ final class PassFiles {
     private final Tablet tablet;
     private final Queue<PassChunk> pieces;
     private final int pieceCount;
-    private final List<DataFile> files = new ArrayList<>();
+
+    /** By the number of their piece, since pieces end in any order. */
+    private final SortedMap<Integer, List<DataFile>> filesByPiece = new TreeMap<>();
+
     private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
     private long unstoredBytes;
     private boolean hasCopied;
 
     /** Some files of a piece, and the rest of it. */
-    private record Step(Lake.Encoded encoded, Iterator<Lake.Encoded> rest) {
-        static Step of(Iterator<Lake.Encoded> steps) {
-            return new Step(steps.next(), steps);
+    private record Step(int piece, Lake.Encoded encoded, Iterator<Lake.Encoded> rest) {
+        static Step of(int piece, Iterator<Lake.Encoded> steps) {
+            return new Step(piece, steps.next(), steps);
         }
     }
 
@@ -61,17 +66,19 @@ final class PassFiles {
         this.pieceCount = pieces.size();
     }
 
-    /** Gives the files once all are encoded. The last ones may not be {@link #stored} yet. */
+    /** Gives the files, in the order of their rows, once all are encoded. The last ones may not be {@link #stored} yet. */
     CompletableFuture<List<DataFile>> make(String keyPrefix, Workers.Worker worker) {
         return Futures.allOf(IntStream.range(0, PIECES_AT_ONCE)
                         .mapToObj(_ -> nextPiece(keyPrefix, worker).whenComplete((_, _) -> pieces.clear()))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> {
+                    List<DataFile> files =
+                            filesByPiece.values().stream().flatMap(List::stream).toList();
                     worker.holds(unstoredBytes
                             + files.stream()
                                     .mapToLong(file -> DETAIL_COPIES * (long) file.details().length)
                                     .sum());
-                    return List.copyOf(files);
+                    return files;
                 });
     }
 
@@ -102,9 +109,9 @@ final class PassFiles {
         CompletableFuture<Step> first = reader.fetch(piece.packed())
                 .thenComposeAsync(
                         ranges -> {
-                            List<Block> blocks = UnmergedRows.blocksOf(ranges, piece.logged());
+                            List<Block> blocks = piece.blocks(ranges);
                             Function<List<Block>, Step> join =
-                                    rows -> Step.of(lake.join(table, rows, prefix, pieceCount, effort));
+                                    rows -> Step.of(piece.number(), lake.join(table, rows, prefix, pieceCount, effort));
                             long decodingBytes =
                                     UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES);
                             return decodingBytes == 0 && piece.loggedBytes() >= SIDE_BY_SIDE_BYTES
@@ -138,7 +145,7 @@ final class PassFiles {
             Workers.Worker worker,
             DecodingMemory.Lease memory) {
         return context.resume(making).thenCompose(step -> {
-            files.addAll(step.encoded.files());
+            filesByPiece.computeIfAbsent(step.piece, _ -> new ArrayList<>()).addAll(step.encoded.files());
             CompletableFuture<Void> stored = context.upload(step.encoded.uploads(), worker.due());
             long bytes =
                     step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
@@ -146,8 +153,12 @@ final class PassFiles {
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
                 watch(before, worker, memory);
-                return before.thenCompose(_ ->
-                        store(Futures.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker, memory));
+                return before.thenCompose(_ -> store(
+                        Futures.supplyAsync(() -> Step.of(step.piece, rest), worker),
+                        stored,
+                        keyPrefix,
+                        worker,
+                        memory));
             }
             memory.giveBack();
             if (!pieces.isEmpty()) {

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One tablet's rows on their way to the base table. In order of age, generations are retired (published and forgotten),
  * merged, sealed, and then one is open.
+ *
+ * <p>They keep the rows in the order of the log. A generation has its packs first and its logged rows after them, so a large batch, which
+ * comes as a pack, closes a generation that has logged rows. That seal only keeps the order. Until another follows, it is no reason for a
+ * merge, and its rows count as open.
  */
 public final class Generations {
     private static final class Unmerged {
@@ -39,6 +43,13 @@ public final class Generations {
 
     private long retiredThrough;
     private long open;
+
+    /** The last generation that was sealed in order to be merged. It is a hint: a state that is loaded takes all its sealed ones to be. */
+    private long dueThrough;
+
+    /** The size of the sealed generations after {@link #dueThrough}. */
+    private long undueBytes;
+
     private long bytes;
     private long loggedBytes;
 
@@ -48,6 +59,7 @@ public final class Generations {
         this.retiredThrough = retiredThrough;
         this.merges = new ArrayList<>(merges);
         this.open = open;
+        this.dueThrough = open - 1;
         for (Generation generation : saved) {
             var restored = new Unmerged(generation.openedAtMillis());
             restored.rows = generation.rows();
@@ -75,8 +87,9 @@ public final class Generations {
         return open;
     }
 
+    /** Whether sealed rows are waiting for a merge. */
     public boolean hasSealed() {
-        return mergedThrough() < sealedThrough();
+        return mergedThrough() < dueThrough;
     }
 
     /** Committed merges that are not known to be published. */
@@ -93,9 +106,19 @@ public final class Generations {
         return loggedBytes;
     }
 
+    /** The size of the rows that nobody has sealed for a merge. */
     public long openBytes() {
         Unmerged generation = findOpen();
-        return generation == null ? 0 : generation.bytes;
+        return generation == null ? 0 : undueBytes + generation.bytes;
+    }
+
+    /** The size of the unmerged generations through this one. */
+    public long bytesThrough(long number) {
+        long sum = 0;
+        for (int i = 0; i < Math.min(unmerged.size(), number - mergedThrough()); i++) {
+            sum += unmerged.get(i).bytes;
+        }
+        return sum;
     }
 
     /** When the oldest unmerged row was logged, or {@link Long#MAX_VALUE} if there is none. */
@@ -149,6 +172,13 @@ public final class Generations {
     }
 
     void add(LogRecord.Uploaded batch, long atMillis) {
+        Unmerged before = findOpen();
+        if (Boolean.TRUE.equals(batch.inOrder())
+                && before != null
+                && !before.logged.view().isEmpty()) {
+            undueBytes += before.bytes;
+            openNext();
+        }
         grow(batch.append().rows(), batch.batchBytes(), atMillis)
                 .packed
                 .add(packReferences.use(new PackRange(batch.key(), 0, batch.sizeBytes())));
@@ -169,9 +199,15 @@ public final class Generations {
     /** An empty generation stays open, so that seals that come together share one. */
     void seal() {
         if (findOpen() != null) {
-            open++;
-            filling = null;
+            openNext();
         }
+        dueThrough = sealedThrough();
+        undueBytes = 0;
+    }
+
+    private void openNext() {
+        open++;
+        filling = null;
     }
 
     /** Rule R8: a merge counts only if it directly follows the last, so each generation's commits at most once. */
@@ -186,6 +222,7 @@ public final class Generations {
         }
         release(merged);
         merges.add(merge);
+        recountUndue();
         return true;
     }
 
@@ -219,6 +256,7 @@ public final class Generations {
             merges.clear();
             retiredThrough = published;
             open = Math.max(open, published + 1);
+            recountUndue();
         }
     }
 
@@ -235,6 +273,11 @@ public final class Generations {
                 merge -> merge.files().forEach(file -> packReferences.garbage().addFile(file.key())));
         merges.clear();
         retiredThrough = sealedThrough();
+        recountUndue();
+    }
+
+    private void recountUndue() {
+        undueBytes = bytesThrough(sealedThrough()) - bytesThrough(dueThrough);
     }
 
     private void release(List<Unmerged> generations) {
