@@ -61,8 +61,20 @@ class UnmergedRowsTest {
                 .addRow(5L, "/e", null)
                 .build());
         assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(expected);
-        assertThat(table.stock().files()).as("one for each schema").hasSize(2);
+        assertThat(table.stock().files())
+                .as("one, since the schemas take turns")
+                .hasSize(1);
+        assertThat(table.rows()).as("in the order of the log").isEqualTo(expected);
         assertThat(Rows.asText(decoded)).isEqualTo(expected);
+    }
+
+    @Test
+    void rowsOfTwoSchemasThatFollowEachOtherAreNotConverted() {
+        var table = new TestTable(BEFORE);
+        table.alter(AFTER);
+        List<DataFile> files = table.join(UnmergedRows.blocksOf(
+                List.of(), List.of(logged(0, 1, "/a"), logged(0, 2, "/b"), logged(1, 3L, "/c", "new"))));
+        assertThat(files).extracting(DataFile::rows).containsExactly(2L, 1L);
     }
 
     @Test

@@ -28,10 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one piece of a pass into data files, some at a time. A file keeps the schema that its rows were written in, unless
- * {@link FileSchemas} has it padded. Memory is bounded however many partitions the rows fall into.
+ * {@link FileSchemas} has it padded. Each partition's rows keep their order, within files and from one file to the next. Memory is bounded however many partitions the rows fall into.
  */
 public final class BlockJoiner implements Iterator<Encoded> {
     private static final long STEP_BYTES = 8 << 20;
@@ -65,6 +66,10 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private final Iterator<List<Block>> runs;
     private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
     private final Map<Integer, Shape> shapes = new HashMap<>();
+
+    /** The one shape of all the rows, if a file for each schema would change their order. */
+    private final @Nullable Shape shared;
+
     private Iterator<RowBatch> decoding = Collections.emptyIterator();
     private int decodingSchemaId;
     private long detailBytesLeft;
@@ -86,6 +91,28 @@ public final class BlockJoiner implements Iterator<Encoded> {
         this.mostFiles = (int) Math.max(1, LIST_MEMORY_BYTES / fileMemory / pieces);
         this.detailBytesLeft = LIST_MEMORY_BYTES / DETAILS_IN_MEMORY / pieces;
         this.runs = Block.runs(blocks).iterator();
+        this.shared = sharedShape(table, blocks);
+    }
+
+    /** Writers of two schemas can take turns for as long as they run, so their rows share files in the newer schema. */
+    private static @Nullable Shape sharedShape(TableDefinition table, List<Block> blocks) {
+        var ids = new ArrayList<Integer>();
+        boolean alternate = false;
+        for (Block block : blocks) {
+            if (!ids.contains(block.schemaId())) {
+                ids.add(block.schemaId());
+            }
+            alternate |= ids.getLast() != block.schemaId();
+        }
+        if (!alternate) {
+            return null;
+        }
+        int stored = ids.stream()
+                .mapToInt(id -> FileSchemas.ofMerged(table, id))
+                .max()
+                .orElseThrow();
+        List<Schema> held = ids.stream().map(table.schemas()::get).toList();
+        return new Shape(stored, FileSchemas.shapeOf(table.upTo(stored), held).whole());
     }
 
     @Override
@@ -148,6 +175,9 @@ public final class BlockJoiner implements Iterator<Encoded> {
     }
 
     private Shape shapeOf(int schemaId) {
+        if (shared != null) {
+            return shared;
+        }
         return shapes.computeIfAbsent(schemaId, _ -> {
             Schema own = table.schemas().get(schemaId);
             int stored = FileSchemas.ofMerged(table, schemaId);
@@ -177,7 +207,8 @@ public final class BlockJoiner implements Iterator<Encoded> {
         return held;
     }
 
-    private void add(int schemaId, ByteBuffer label, Supplier<List<ByteBuffer>> blocks) {
+    private void add(int sentSchemaId, ByteBuffer label, Supplier<List<ByteBuffer>> blocks) {
+        int schemaId = shared == null ? sentSchemaId : shared.schemaId;
         var target = new Target(schemaId, label);
         if (written + sorted.size() >= mostFiles && !sorted.containsKey(target)) {
             target = new Target(
