@@ -14,3 +14,5 @@ A repeat names the old revision, finds that its rule has been set since, and rai
 This replaced the queue by which a change waited for earlier ones of its table: a correction now takes its turn in the publisher like any change. Nothing new is stored, so it holds at level 4 too.
 
 A plain `PATCH` is based on whatever its node reads on arrival. Demanding a revision would break every script, so `?revision=` is optional.
+
+**A writer's right to replace** was checked before its commit joined the publisher's queue, so a commit could wait behind the end of that right and still remove rows. It is now checked in the commit's turn.

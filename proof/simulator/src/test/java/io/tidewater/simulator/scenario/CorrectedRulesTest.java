@@ -16,6 +16,7 @@ import io.tidewater.core.format.TableFolders;
 import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.lake.ToyLake;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,25 @@ class CorrectedRulesTest {
         story.await(story.ask(story.owner(), mistake));
 
         assertThat(isAllowed()).isFalse();
+    }
+
+    @Test
+    void aWritersReplacementThatWaitsBehindTheEndOfItsRightIsRefused() {
+        story.await(story.ask(story.owner(), allowing(true)));
+        story.await(story.ask(story.owner(), new Call.OpenTransaction(ORDERS, "job", 7, 0)));
+        var metadata = story.hold(Story.uploading(ToyLake.METADATA_SUFFIX));
+        var revocation = story.ask(story.owner(), allowing(false));
+        story.untilHit(metadata);
+
+        String tableId = story.tablet(0).definition().id();
+        var replacement = story.ask(
+                story.owner(),
+                new Call.CommitParts(ORDERS, tableId, "job", 7, 1, null, List.of(), "id >= 0", null, true));
+        story.pass(2);
+        metadata.lift();
+
+        assertThat(story.await(revocation)).isInstanceOf(Reply.Table.class);
+        assertThat(story.await(replacement)).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
     }
 
     @Test

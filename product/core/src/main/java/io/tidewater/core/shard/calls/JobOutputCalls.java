@@ -74,7 +74,7 @@ public final class JobOutputCalls {
                 JobRecords.reservedFor(call.token(), home),
                 null);
         return publisher
-                .publish(home, commit, null)
+                .publish(home, commit, null, () -> {})
                 .thenRun(() -> context.counters().add(Counters.Count.ROWS, commit.rows()));
     }
 

@@ -74,9 +74,8 @@ public final class Replacer {
                 .thenCompose(filter -> rowsRead(home, read, filter).thenCompose(rows -> {
                     var replacement = new TableChange.Replacement(
                             where, namesOf(call, table), Removal.of(filter), rows.orElse(null));
-                    Supplier<CompletableFuture<Void>> swap = () -> Futures.done()
-                            .thenRun(() -> requireRight(home, call))
-                            .thenCompose(_ -> publisher.publish(home, commit, replacement));
+                    Supplier<CompletableFuture<Void>> swap =
+                            () -> publisher.publish(home, commit, replacement, () -> requireRight(home, call));
                     return requireInside(table, commit, filter)
                             // Every row that was acknowledged before the commit is to be replaced.
                             .thenCompose(_ -> Futures.allOf(publishOwn.get(), checkpoints.fromTablet(1, home)))

@@ -130,7 +130,7 @@ public final class TransactionCalls {
                         .toList(),
                 StagedCommit.hashOf(call.replace()));
         CompletableFuture<Void> published = call.replace() == null
-                ? publishEarlierCommits(home).thenCompose(_ -> publisher.publish(home, commit, null))
+                ? publishEarlierCommits(home).thenCompose(_ -> publisher.publish(home, commit, null, () -> {}))
                 : replacer.commit(
                         home,
                         call,

@@ -281,9 +281,13 @@ public final class Publisher {
                         : Futures.completed(0L));
     }
 
-    /** Completes once a version holds the transaction's parts. Fails if the record is refused, as a repeat's is. */
+    /**
+     * Completes once a version holds the transaction's parts. Fails if the record is refused, as a repeat's is.
+     *
+     * @param check may throw to refuse the commit. It runs in the commit's turn, so no change of the table's rules can follow it
+     */
     public CompletableFuture<Void> publish(
-            Tablet home, StagedCommit staged, TableChange.@Nullable Replacement replaces) {
+            Tablet home, StagedCommit staged, TableChange.@Nullable Replacement replaces, Runnable check) {
         Environment env = context.env();
         var change = new TableChange.Commit(
                 staged.batches().stream()
@@ -291,15 +295,13 @@ public final class Publisher {
                                 batch -> () -> FileList.fetch(env.store(), batch.listKey(), env.background()))
                         .toList(),
                 replaces);
-        return inTurn(
-                home,
-                () -> commit(
-                        home,
-                        new Step(
-                                change,
-                                List.of(),
-                                staged,
-                                context.dueNow(home.ref().table()))));
+        return inTurn(home, () -> {
+            check.run();
+            return commit(
+                    home,
+                    new Step(
+                            change, List.of(), staged, context.dueNow(home.ref().table())));
+        });
     }
 
     /** The rules that need a table's files are the lake's. */
