@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote
 from uuid import uuid4
 
 import pytest
@@ -14,7 +15,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from clocks import wrong_clock
 from frail import FrailCluster, StoreRequest, behave
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, wait_until
-from repairs import NO_PACKS, TABLE, Writer, create, notes
+from repairs import NO_PACKS, TABLE, Writer, create, notes, shards_of
 from test_backup import NEW, VAULT, connect, keys, objects, on_key, refusal, serve
 from test_stopped_table_restores import TABLE as ORDERS
 from test_stopped_table_restores import paused_at
@@ -133,6 +134,9 @@ def test_a_backup_holds_the_inputs_of_jobs_in_a_circle_that_never_rest(frail: Fr
         if request.method == "PUT" and "/vault/index/" in request.path and request.path not in parts:
             parts.add(request.path)
             run_each_job()
+        # Logs that are read at the same moment would fit by luck, so one is always read late.
+        if f"shards/{late}/log/" in unquote(request.path) and "list-type" in request.path:
+            time.sleep(0.5)
 
     def keep_running() -> None:
         while not stop.wait(0.01):
@@ -143,6 +147,8 @@ def test_a_backup_holds_the_inputs_of_jobs_in_a_circle_that_never_rest(frail: Fr
         for number, table in enumerate(tables):
             client.create_table(table, {"note": "string"}, tablets=1 + number % 2 * 2)
         run_each_job()
+        late = shards_of(frail, tables[0])[0]
+        assert late != shards_of(frail, tables[-1])[0]
         frail.proxy.mischief = run_them_at_each_reading
         jobs = pool.submit(keep_running)
         try:
