@@ -68,7 +68,6 @@ class TornRestoreTest {
     private static final Provenance SOURCE = new Provenance(null, List.of(), 1, NOW);
     private static final BaseTable BASE = new BaseTable("metadata", null, null, false);
     private static final ShardMap SHARDS = new ShardMap(2);
-    private static final ShardId HOME = SHARDS.shardAt(HashSpace.positionOf(NAME, 0));
 
     enum Remedy {
         ACCEPT_LOSS,
