@@ -2,7 +2,9 @@ package io.tidewater.spark;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.FieldPath;
 import io.tidewater.api.filter.Filter;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
@@ -52,12 +54,22 @@ record Columns(StructType frame, OpenNames names, int schemaId) implements Seria
 
     private static boolean meansTheSame(String filter, Schema then, FormerNames now) {
         try {
-            return Filter.parse(filter, then).fields().stream()
-                    .allMatch(field -> now.find(now.top(), field.name())
-                            .filter(holder -> holder.id() == field.id())
-                            .isPresent());
+            return Filter.parse(filter, then).paths().stream().allMatch(path -> leadsToItself(path, now));
         } catch (TidewaterException otherNames) {
             return false;
         }
+    }
+
+    private static boolean leadsToItself(FieldPath path, FormerNames now) {
+        Field parent = now.top();
+        for (Field step : path.steps()) {
+            if (now.find(parent, step.name())
+                    .filter(holder -> holder.id() == step.id())
+                    .isEmpty()) {
+                return false;
+            }
+            parent = step;
+        }
+        return true;
     }
 }

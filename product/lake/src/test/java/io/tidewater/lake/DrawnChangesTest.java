@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.FieldPath;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
@@ -204,10 +205,18 @@ class DrawnChangesTest {
     /** A table has one round at a time. */
     private void deleteNulls(Random random) {
         if (round == null) {
-            var doomed = new Filter.IsNull(pick(table.schema().fields(), random));
+            var doomed = new Filter.IsNull(pickPath(random));
             table.sift(Removal.of(doomed), true);
             written.replaceAll(rows -> rows.select(new Filter.Not(doomed).matchingRows(rows.project(table.schema()))));
         }
+    }
+
+    private FieldPath pickPath(Random random) {
+        var steps = new ArrayList<>(List.of(pick(table.schema().fields(), random)));
+        while (steps.getLast().type() instanceof Type.Struct struct && random.nextInt(4) > 0) {
+            steps.add(pick(struct.children(), random));
+        }
+        return new FieldPath(steps);
     }
 
     private void change(DefinitionChange change) {

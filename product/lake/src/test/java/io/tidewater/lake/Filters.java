@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.filter.FieldPath;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
@@ -22,15 +23,17 @@ final class Filters {
         }
     }
 
-    static List<Filter> of(Field field) {
-        var tests = new ArrayList<Filter>(List.of(new Filter.IsNull(field)));
+    static List<Filter> of(Field... steps) {
+        var path = FieldPath.of(steps);
+        Field field = path.leaf();
+        var tests = new ArrayList<Filter>(List.of(new Filter.IsNull(path)));
         for (Object value : Rows.edgesOf(field.type())) {
             var builder = new ColumnBuilder(field);
             builder.append(value);
             Column literal = builder.build();
-            tests.add(new Filter.In(field, literal));
+            tests.add(new Filter.In(path, literal));
             for (Filter.Operator operator : Filter.Operator.values()) {
-                tests.add(new Filter.Compare(field, operator, literal));
+                tests.add(new Filter.Compare(path, operator, literal));
             }
         }
         return tests.stream()

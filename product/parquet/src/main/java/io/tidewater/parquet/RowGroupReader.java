@@ -80,11 +80,11 @@ public final class RowGroupReader {
         return leaves.stream().map(leaf -> rangeOf(chunk(leaf))).toList();
     }
 
-    /** Statistics of the top-level primitive columns. Only for files that Tidewater wrote. */
+    /** Statistics of the primitive fields that are outside any list or map. Only for files that Tidewater wrote. */
     public List<ColumnSummary> summaries() {
         var summaries = new ArrayList<ColumnSummary>();
-        for (StoredField field : fields) {
-            if (field instanceof Primitive leaf) {
+        for (Primitive leaf : leaves) {
+            if (leaf.levels().repetition() == 0) {
                 ColumnMetaData chunk = chunk(leaf);
                 Statistics statistics = chunk.statistics;
                 summaries.add(new ColumnSummary(

@@ -3,7 +3,6 @@ package io.tidewater.api.filter;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueOrder;
-import io.tidewater.api.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
 
@@ -41,7 +40,7 @@ final class Evaluation {
             return truth;
         }
         Filter.Test test = (Filter.Test) filter;
-        return test(test, batch.project(new Schema(List.of(test.field()))).column(0));
+        return test(test, test.path().valuesIn(batch));
     }
 
     private static byte[] combine(List<Filter> operands, RowBatch batch, boolean all) {

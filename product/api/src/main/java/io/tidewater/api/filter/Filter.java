@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * A condition on rows, bound to the top-level columns of a schema. As in SQL, a comparison with null is unknown, and a
+ * A condition on rows, bound to the columns of a schema and the fields of its structs. As in SQL, a comparison with null is unknown, and a
  * row is kept only where the whole condition is true. Values compare as {@link ValueOrder} says. Immutable.
  */
 public sealed interface Filter {
@@ -45,18 +45,23 @@ public sealed interface Filter {
         return Evaluation.matchingRows(this, batch);
     }
 
-    /** The columns that the filter reads. */
-    default Set<Field> fields() {
-        Set<Field> fields = new LinkedHashSet<>();
+    /** The columns that the filter reads. A struct among them has only the fields that the filter needs. */
+    default List<Field> fields() {
+        return FieldPath.columnsOf(paths());
+    }
+
+    /** The columns and fields that the filter tests. */
+    default Set<FieldPath> paths() {
+        Set<FieldPath> paths = new LinkedHashSet<>();
         if (this instanceof Test test) {
-            fields.add(test.field());
+            paths.add(test.path());
         } else if (this instanceof Not not) {
-            fields.addAll(not.operand().fields());
+            paths.addAll(not.operand().paths());
         } else {
             List<Filter> operands = this instanceof And and ? and.operands() : ((Or) this).operands();
-            operands.forEach(operand -> fields.addAll(operand.fields()));
+            operands.forEach(operand -> paths.addAll(operand.paths()));
         }
-        return fields;
+        return paths;
     }
 
     record And(List<Filter> operands) implements Filter {}
@@ -65,26 +70,30 @@ public sealed interface Filter {
 
     record Not(Filter operand) implements Filter {}
 
-    /** A condition on one column. */
+    /** A condition on one column, or on one field of a struct. */
     sealed interface Test extends Filter {
-        Field field();
+        FieldPath path();
+
+        default Field field() {
+            return path().leaf();
+        }
     }
 
-    record IsNull(Field field) implements Test {}
+    record IsNull(FieldPath path) implements Test {}
 
     /** The literal is a column of one value, of the field's type. */
-    record Compare(Field field, Operator operator, Column literal) implements Test {
+    record Compare(FieldPath path, Operator operator, Column literal) implements Test {
         /** The literal as the Java object that {@link Values} describes. */
         public Object value() {
-            return Values.getPresent(field.type(), literal, 0);
+            return Values.getPresent(field().type(), literal, 0);
         }
     }
 
     /** The literals are sorted, and none is null. */
-    record In(Field field, Column literals) implements Test {
+    record In(FieldPath path, Column literals) implements Test {
         public List<Object> values() {
             return IntStream.range(0, literals.size())
-                    .mapToObj(i -> Values.getPresent(field.type(), literals, i))
+                    .mapToObj(i -> Values.getPresent(field().type(), literals, i))
                     .toList();
         }
     }

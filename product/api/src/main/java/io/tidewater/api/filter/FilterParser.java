@@ -11,6 +11,7 @@ import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * or   = and (OR and)...
  * and  = term (AND term)...
- * term = NOT term | "(" or ")" | column test
+ * term = NOT term | "(" or ")" | name ("." name)... test
  * test = operator literal | IS [NOT] NULL | [NOT] IN "(" literal, ... ")" | [NOT] BETWEEN literal AND literal
  * </pre>
  */
@@ -122,14 +123,30 @@ final class FilterParser {
             lexer.expect(")");
             return inner;
         }
-        return test(column());
+        return test(path());
     }
 
-    private Field column() {
+    private FieldPath path() {
+        var steps = new ArrayList<>(List.of(fieldAmong(schema, "a column name")));
+        for (int dot = lexer.position(); lexer.accept("."); dot = lexer.position()) {
+            Field parent = steps.get(steps.size() - 1);
+            if (!(parent.type() instanceof Type.Struct)) {
+                throw lexer.errorAt(
+                        dot,
+                        new FieldPath(steps) + " is a "
+                                + parent.type().kind().toString().toLowerCase(Locale.ROOT)
+                                + ", and only a struct's fields can be tested. If the dot is part of a name, put the name in double quotes");
+            }
+            steps.add(fieldAmong(new Schema(parent.type().children()), "a field of " + new FieldPath(steps)));
+        }
+        return new FieldPath(steps);
+    }
+
+    private Field fieldAmong(Schema fields, String expected) {
         int start = lexer.position();
-        String name = lexer.name("a column name");
+        String name = lexer.name(expected);
         try {
-            Field field = schema.field(name);
+            Field field = fields.field(name);
             mentions.add(new Mention(start, lexer.position(), field, null));
             return field;
         } catch (TidewaterException e) {
@@ -137,31 +154,33 @@ final class FilterParser {
         }
     }
 
-    private Filter test(Field field) {
+    private Filter test(FieldPath path) {
+        Field field = path.leaf();
         if (lexer.acceptKeyword("is")) {
             boolean negated = lexer.acceptKeyword("not");
             expectKeyword("NULL");
-            return negateIf(negated, new Filter.IsNull(field));
+            return negateIf(negated, new Filter.IsNull(path));
         }
         if (field.type().isNested()) {
-            throw lexer.expected("IS NULL or IS NOT NULL, the only tests for a list, map or struct");
+            throw lexer.expected("IS NULL or IS NOT NULL, the only tests for a list, map or struct"
+                    + (field.type() instanceof Type.Struct ? ", or a dot and one of its fields" : ""));
         }
         String symbol = lexer.accept(OPERATOR);
         if (symbol != null) {
-            return new Literals(lexer, field, mentions).compare(operator(symbol));
+            return new Literals(lexer, path, mentions).compare(operator(symbol));
         }
         boolean negated = lexer.acceptKeyword("not");
         if (lexer.acceptKeyword("in")) {
-            return negateIf(negated, new Literals(lexer, field, mentions).in());
+            return negateIf(negated, new Literals(lexer, path, mentions).in());
         }
         if (lexer.acceptKeyword("between")) {
-            Filter low = new Literals(lexer, field, mentions).compare(Operator.GREATER_OR_EQUAL);
+            Filter low = new Literals(lexer, path, mentions).compare(Operator.GREATER_OR_EQUAL);
             expectKeyword("AND");
-            Filter high = new Literals(lexer, field, mentions).compare(Operator.LESS_OR_EQUAL);
+            Filter high = new Literals(lexer, path, mentions).compare(Operator.LESS_OR_EQUAL);
             return negateIf(negated, new Filter.And(List.of(low, high)));
         }
         if (!negated && field.type().equals(Type.BOOLEAN)) {
-            return new Literals(lexer, field, mentions).isTrue();
+            return new Literals(lexer, path, mentions).isTrue();
         }
         throw lexer.expected(negated ? "IN or BETWEEN" : "=, !=, <, <=, >, >=, IN, BETWEEN or IS NULL");
     }

@@ -7,7 +7,6 @@ import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ValueOrder;
 import io.tidewater.api.rows.ValueText;
-import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
@@ -27,26 +26,28 @@ final class Literals {
     private static final Pattern TYPE_NAME = Pattern.compile("(?i)(?:date|timestamp|timestamptz|uuid)(?=\\s*+')");
 
     private final Lexer lexer;
+    private final FieldPath path;
     private final Type type;
     private final ColumnBuilder values;
     private final List<FilterParser.Mention> mentions;
 
     /** @param mentions gains each value of a float that would be another number in a double */
-    Literals(Lexer lexer, Field field, List<FilterParser.Mention> mentions) {
+    Literals(Lexer lexer, FieldPath path, List<FilterParser.Mention> mentions) {
         this.mentions = mentions;
         this.lexer = lexer;
-        this.type = field.type();
-        this.values = new ColumnBuilder(field);
+        this.path = path;
+        this.type = path.leaf().type();
+        this.values = new ColumnBuilder(path.leaf());
     }
 
     Filter compare(Operator operator) {
         read(operator);
-        return new Filter.Compare(values.field(), operator, values.build());
+        return new Filter.Compare(path, operator, values.build());
     }
 
     Filter isTrue() {
         values.appendBoolean(true);
-        return new Filter.Compare(values.field(), Operator.EQUAL, values.build());
+        return new Filter.Compare(path, Operator.EQUAL, values.build());
     }
 
     Filter in() {
@@ -60,7 +61,7 @@ final class Literals {
                 .boxed()
                 .sorted(ValueOrder.of(type, unsorted, unsorted)::compare)
                 .forEachOrdered(i -> values.appendRange(unsorted, i, i + 1));
-        return new Filter.In(values.field(), values.build());
+        return new Filter.In(path, values.build());
     }
 
     private void read(Operator operator) {

@@ -169,4 +169,36 @@ class FilterTest {
         assertThat(Filter.restated("f between'0.1'and'0.3'", Schema.parse("f float"), Schema.parse("f double")))
                 .isEqualTo("f between 0.10000000149011612 and 0.30000001192092896");
     }
+
+    @Test
+    void aDotLeadsIntoAStructUnlessItIsQuoted() {
+        RowBatch rows = RowBatch.builder(Schema.parse("\"a.c\" int, a struct<b: int, \"x y\": boolean>"))
+                .addRow(1, Map.of("b", 2, "x y", true))
+                .addRow(2, null)
+                .build();
+
+        assertThat(Filter.parse("A.b = 2 and a.\"x y\"", rows.schema()).matchingRows(rows))
+                .containsExactly(0);
+        assertThat(Filter.parse("\"a.c\" = 2 and a.b is null", rows.schema()).matchingRows(rows))
+                .containsExactly(1);
+        assertThatThrownBy(() -> Filter.parse("a.c = 2", rows.schema()))
+                .hasMessageContaining("at character 3: no column \"c\"");
+        assertThatThrownBy(() -> Filter.parse("tags.element = 2", SCHEMA)).hasMessageContaining("tags is a list");
+    }
+
+    @Test
+    void aPathFollowsRenamesOfItsStructAndItsField() {
+        Schema then = Schema.parse("user struct<id: long, name: string>");
+        Schema now = then.renameColumn("user.id", "a.b").renameColumn("user", "person");
+        FieldPath path = Filter.parse("user.id = 1", then).paths().iterator().next();
+
+        assertThat(Filter.renamed("user.id = 1 or user . name = 'x'", then, now))
+                .isEqualTo("person.\"a.b\" = 1 or person . name = 'x'");
+        assertThat(path.isUnchangedIn(now)).isFalse();
+        assertThat(path.isAtMostRenamedIn(now)).isTrue();
+        assertThat(path.isAtMostRenamedIn(now.renameColumn("person.name", "id")))
+                .isFalse();
+        assertThat(path.isAtMostRenamedIn(then.dropColumn("user.id"))).isFalse();
+        assertThat(path.isUnchangedIn(then.dropColumn("user.name"))).isTrue();
+    }
 }

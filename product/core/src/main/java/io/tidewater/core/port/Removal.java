@@ -2,8 +2,8 @@ package io.tidewater.core.port;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.FieldPath;
 import io.tidewater.api.filter.Filter;
-import io.tidewater.api.schema.Field;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
 import java.util.Set;
@@ -58,12 +58,12 @@ public record Removal(
 
     /** A filter means what it meant only while its columns keep their names and types. */
     public void requireColumnsOf(TableDefinition table) {
-        for (Field column : rows.fields()) {
-            if (!table.schema().fields().contains(column)) {
+        for (FieldPath column : rows.paths()) {
+            if (!column.isUnchangedIn(table.schema())) {
                 throw new TidewaterException(
                         ErrorCode.SCHEMA_CONFLICT,
-                        "column \"%s\" of %s was changed while rows were being removed by it. Try again"
-                                .formatted(column.name(), table.name()));
+                        "column %s of %s was changed while rows were being removed by it. Try again"
+                                .formatted(column, table.name()));
             }
         }
     }

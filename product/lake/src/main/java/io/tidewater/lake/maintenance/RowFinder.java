@@ -43,7 +43,7 @@ final class RowFinder {
     RowFinder(TableSpecs specs, Filter filter, Supplier<CompletableFuture<Void>> giveWay, Executor executor) {
         this.filter = filter;
         this.rowsInAStep = (int) Math.ceilDiv(TESTS_IN_A_STEP, testsIn(filter));
-        this.columns = new Schema(List.copyOf(filter.fields()));
+        this.columns = new Schema(filter.fields());
         this.pruner = new Pruner(specs, filter, 0);
         this.giveWay = giveWay;
         this.executor = executor;

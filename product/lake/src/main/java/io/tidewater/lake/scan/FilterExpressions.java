@@ -1,5 +1,6 @@
 package io.tidewater.lake.scan;
 
+import io.tidewater.api.filter.FieldPath;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.filter.Filter.Operator;
 import io.tidewater.api.rows.Column;
@@ -8,6 +9,7 @@ import io.tidewater.api.schema.Type.Kind;
 import io.tidewater.lake.iceberg.IcebergValues;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -30,10 +32,10 @@ final class FilterExpressions {
             case Filter.And and -> join(and.operands(), truth, truth);
             case Filter.Or or -> join(or.operands(), truth, !truth);
             case Filter.Test test when test.field().type().isNested() -> Expressions.alwaysTrue();
-            case Filter.IsNull(Field field) -> truth ? Expressions.isNull(field.name()) : present(field);
-            case Filter.In(Field field, Column literals) -> truth ? in(field, literals) : present(field);
-            case Filter.Compare(Field field, Operator operator, Column literal) ->
-                compare(field, truth ? operator : opposite(operator), value(field, literal, 0));
+            case Filter.IsNull(FieldPath path) -> truth ? Expressions.isNull(nameOf(path)) : present(path);
+            case Filter.In(FieldPath path, Column literals) -> truth ? in(path, literals) : present(path);
+            case Filter.Compare(FieldPath path, Operator operator, Column literal) ->
+                compare(path, truth ? operator : opposite(operator), value(path, literal, 0));
         };
     }
 
@@ -47,25 +49,24 @@ final class FilterExpressions {
         return all ? Expressions.and(left, right) : Expressions.or(left, right);
     }
 
-    private static Expression in(Field field, Column literals) {
+    private static Expression in(FieldPath path, Column literals) {
         List<Object> values = IntStream.range(0, literals.size())
-                .mapToObj(i -> value(field, literals, i))
+                .mapToObj(i -> value(path, literals, i))
                 .toList();
         return values.stream().anyMatch(FilterExpressions::isZeroOrNaN)
-                ? present(field)
-                : Expressions.in(field.name(), values);
+                ? present(path)
+                : Expressions.in(nameOf(path), values);
     }
 
-    private static Expression compare(Field field, Operator operator, Object value) {
-        if (isZeroOrNaN(value) || (field.type().kind() == Kind.UUID && operator != Operator.EQUAL)) {
-            return present(field);
+    private static Expression compare(FieldPath path, Operator operator, Object value) {
+        if (isZeroOrNaN(value) || (path.leaf().type().kind() == Kind.UUID && operator != Operator.EQUAL)) {
+            return present(path);
         }
-        String name = field.name();
+        String name = nameOf(path);
         Expression orNaN = isReal(value) ? Expressions.isNaN(name) : Expressions.alwaysFalse();
         return switch (operator) {
             case EQUAL -> Expressions.equal(name, value);
-            case NOT_EQUAL ->
-                Expressions.or(Expressions.lessThan(name, value), compare(field, Operator.GREATER, value));
+            case NOT_EQUAL -> Expressions.or(Expressions.lessThan(name, value), compare(path, Operator.GREATER, value));
             case LESS -> Expressions.lessThan(name, value);
             case LESS_OR_EQUAL -> Expressions.lessThanOrEqual(name, value);
             case GREATER -> Expressions.or(Expressions.greaterThan(name, value), orNaN);
@@ -84,12 +85,17 @@ final class FilterExpressions {
         };
     }
 
-    private static Expression present(Field field) {
-        return Expressions.notNull(field.name());
+    /** Iceberg joins the names with dots. No schema may have two fields that it would call the same. */
+    private static String nameOf(FieldPath path) {
+        return path.steps().stream().map(Field::name).collect(Collectors.joining("."));
     }
 
-    private static Object value(Field field, Column literals, int index) {
-        return Objects.requireNonNull(IcebergValues.get(field.type(), literals, index));
+    private static Expression present(FieldPath path) {
+        return Expressions.notNull(nameOf(path));
+    }
+
+    private static Object value(FieldPath path, Column literals, int index) {
+        return Objects.requireNonNull(IcebergValues.get(path.leaf().type(), literals, index));
     }
 
     private static boolean isReal(Object value) {

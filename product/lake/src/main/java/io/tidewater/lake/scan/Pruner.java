@@ -68,7 +68,7 @@ public final class Pruner {
     /** Holds for every row that does not pass: the filter is false for it, or unknown, which takes a null. */
     private static Filter failing(Filter filter) {
         var reasons = new ArrayList<Filter>(List.of(new Filter.Not(filter)));
-        filter.fields().forEach(field -> reasons.add(new Filter.IsNull(field)));
+        filter.paths().forEach(path -> reasons.add(new Filter.IsNull(path)));
         return new Filter.Or(reasons);
     }
 

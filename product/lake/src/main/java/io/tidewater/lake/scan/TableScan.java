@@ -4,6 +4,7 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
@@ -19,7 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -109,11 +110,13 @@ public final class TableScan {
         this.projection = projection;
         this.filter = filter;
         this.since = since;
-        var fields = new LinkedHashSet<>(projection.fields());
+        // A column that is asked for is whole, so it also has whichever of its fields the filter tests.
+        var fields = new LinkedHashMap<Integer, Field>();
+        projection.fields().forEach(field -> fields.put(field.id(), field));
         if (filter != null) {
-            fields.addAll(filter.fields());
+            filter.fields().forEach(field -> fields.putIfAbsent(field.id(), field));
         }
-        this.needed = new Schema(List.copyOf(fields));
+        this.needed = new Schema(List.copyOf(fields.values()));
         this.neededRowBytes = Projections.rowBytes(needed.fields());
         this.pruner = new Pruner(specs, filter, since);
         this.excerpts = new Excerpts(specs, projection, pruner);

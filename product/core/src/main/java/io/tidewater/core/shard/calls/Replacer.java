@@ -3,8 +3,8 @@ package io.tidewater.core.shard.calls;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.filter.FieldPath;
 import io.tidewater.api.filter.Filter;
-import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
@@ -114,27 +114,18 @@ public final class Replacer {
     private static Filter parse(String where, Schema then, TableDefinition table) {
         Schema now = table.schema();
         Filter meant = Filter.parse(where, then);
-        if (!then.equals(now) && meant.fields().stream().allMatch(column -> isAtMostRenamed(column, now))) {
+        if (!then.equals(now) && meant.paths().stream().allMatch(column -> column.isAtMostRenamedIn(now))) {
             return Filter.parse(Filter.renamed(where, then, now), now);
         }
-        for (Field column : meant.fields()) {
-            if (!now.fields().contains(column)) {
+        for (FieldPath column : meant.paths()) {
+            if (!column.isUnchangedIn(now)) {
                 throw new TidewaterException(
                         ErrorCode.SCHEMA_CONFLICT,
-                        "column \"%s\" of %s has changed since this holder read the table, so nothing was replaced or stored. Open the transaction again, and give the filter by the columns that the table has now"
-                                .formatted(column.name(), table.name()));
+                        "column %s of %s has changed since this holder read the table, so nothing was replaced or stored. Open the transaction again, and give the filter by the columns that the table has now"
+                                .formatted(column, table.name()));
             }
         }
         return meant;
-    }
-
-    private static boolean isAtMostRenamed(Field column, Schema now) {
-        return now.findField(column.id())
-                        .filter(same -> same.type().equals(column.type()))
-                        .isPresent()
-                && now.fields().stream()
-                        .noneMatch(other ->
-                                other.id() != column.id() && other.name().equalsIgnoreCase(column.name()));
     }
 
     /** A column that has since taken a name from the filter is not the one that the holder means. */
