@@ -221,6 +221,26 @@ def test_a_tokens_file_that_is_still_being_written_changes_nothing(secured: Secu
         wait_until(lambda: not is_refused(new), "the finished file to be taken up")
 
 
+def test_running_jobs_move_to_the_token_that_their_file_holds(
+    secured: Secured, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (token_file := secured.folder / "job.token").write_text(OLD)
+    monkeypatch.setenv("TIDEWATER_TOKEN_FILE", str(token_file))
+    with tidewater.connect(secured.url, ca_file=secured.folder / "tls-ca") as job, secured.client(OLD) as old:
+        job.create_table("web.notes", {"id": "int64"})
+        with job.stream("web.notes", "job") as stream:
+            stream.append([{"id": 1}])
+            stream.flush()
+
+            token_file.write_text(NEW)
+            secured.admit("first", NEW)
+            wait_until(lambda: is_refused(old), "the old token to be refused")
+            stream.append([{"id": 2}])
+
+        token_file.unlink()
+        assert job.scan("web.notes").count() == 2
+
+
 @known("The store checks a signed URL, and knows nothing of tokens")
 def test_a_signed_url_ends_with_its_token(secured: Secured) -> None:
     trust = ssl.create_default_context(cafile=secured.folder / "tls-ca")

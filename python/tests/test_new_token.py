@@ -8,6 +8,7 @@ from aiohttp.test_utils import RawTestServer
 
 from tidewater import ErrorCode, TidewaterError
 from tidewater._net._http import Http
+from tidewater._net._token import Token
 
 
 def test_a_dial_is_to_be_tried_again_if_its_refusal_has_ended() -> None:
@@ -19,7 +20,7 @@ def test_a_dial_is_to_be_tried_again_if_its_refusal_has_ended() -> None:
 
     async def dial() -> None:
         async with RawTestServer(answer, host="127.0.0.1") as node:
-            http = Http("a-new-token", None)
+            http = Http(Token("a-new-token"), None)
             try:
                 await http.dial(f"http://127.0.0.1:{node.port}")
             finally:

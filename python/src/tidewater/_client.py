@@ -6,7 +6,6 @@ import time
 import warnings
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from datetime import timedelta
-from pathlib import Path
 from typing import Any, Self, TypeVar, overload
 from weakref import WeakSet
 
@@ -20,6 +19,7 @@ from ._net._router import Router
 from ._net._session import Session, Settings
 from ._net._store import FileSource, parse_source
 from ._net._timing import together
+from ._net._token import Token
 from ._read._checkpoint import Checkpoints, Progress, Ticket
 from ._read._results import Receipt, Scan
 from ._stats import TableStats, Top
@@ -55,6 +55,7 @@ class Client:
     ) -> None:
         self._files = files
         self._given = url, token, ca_file, connect_timeout
+        self._borrowed: Token | None = None
         self._current: Session | None = None
         self._closed = False
         _clients.add(self)
@@ -62,11 +63,9 @@ class Client:
     def _settings(self) -> Settings:
         url, token, ca_file, connect_timeout = self._given
         urls = url or os.environ.get("TIDEWATER_URL") or "http://127.0.0.1:7400"
-        token_file = os.environ.get("TIDEWATER_TOKEN_FILE")
-        token = token or (Path(token_file).read_text() if token_file else os.environ.get("TIDEWATER_TOKEN"))
         return Settings(
             [parse_url(part) for part in urls.strip(", ").split(",")],
-            token and token.strip(),
+            self._borrowed or Token(token),
             os.fspath(ca_file) if ca_file else os.environ.get("TIDEWATER_CA_FILE"),
             connect_timeout,
             parse_source(self._files or os.environ.get("TIDEWATER_FILES") or "store"),
@@ -395,11 +394,13 @@ def _client_of(url: str, ca_file: str | None, connect_timeout: float | None, fil
     """Copies share a client, which borrows the token of any that this process has used for the same nodes."""
     with _lock:
         used = [client._current.settings for client in list(_clients) if client._current is not None]
-        token = next((each.token for each in used if each.token and ",".join(each.seeds) == url), None)
-        if (copy := _copies.get((url, token, files))) is None or copy._closed:
+        token = next((each.token for each in used if each.token.source and ",".join(each.seeds) == url), None)
+        key = url, str(token.source) if token else None, files
+        if (copy := _copies.get(key)) is None or copy._closed:
             here = ca_file if ca_file and os.path.exists(ca_file) else None
-            copy = Client(url, token=token, ca_file=here, connect_timeout=connect_timeout, files=files)
-            _copies[url, token, files] = copy
+            copy = Client(url, ca_file=here, connect_timeout=connect_timeout, files=files)
+            copy._borrowed = token
+            _copies[key] = copy
         return copy
 
 

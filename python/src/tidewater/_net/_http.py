@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from .._errors import ErrorCode, TidewaterError
+from ._token import Token
 
 READ_BYTES = 1 << 20
 
@@ -99,11 +100,10 @@ class WebSocket:
 
 
 class Http:
-    def __init__(self, token: str | None, ca_file: str | None) -> None:
+    def __init__(self, token: Token, ca_file: str | None) -> None:
         self.headers_for: Callable[[str], dict[str, str]] = lambda _: {}
+        self._token = token
         headers = {"Content-Type": "application/json"}
-        if token:
-            headers["Authorization"] = f"Bearer {token}"
         # A request must never queue for a connection, because those ahead of it may stay open for good.
         tls = ssl.create_default_context(cafile=ca_file) if ca_file else True
         connector = aiohttp.TCPConnector(limit=0, ssl=tls, socket_factory=_probing_socket)
@@ -124,19 +124,20 @@ class Http:
         url = f"{address}/v1/connect?encoding=json"
         with connection_faults(address):
             try:
-                return WebSocket(address, await self._session.ws_connect(url, headers=_PROTOCOL, max_msg_size=0))
+                headers = _PROTOCOL | self._token.headers()
+                return WebSocket(address, await self._session.ws_connect(url, headers=headers, max_msg_size=0))
             except aiohttp.WSServerHandshakeError as refused:
                 if refused.status not in (401, 403):
                     raise _refusal(address, refused.status, b"") from None
             # The library drops the body of a refused upgrade, which says what is wrong with the token.
-            async with self._session.get(url, allow_redirects=False) as response:
+            async with self._session.get(url, headers=self._token.headers(), allow_redirects=False) as response:
                 if response.status == 400:
                     raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} has only just learnt of the token")
                 raise _refusal(address, response.status, await response.read())
 
     async def post(self, address: str, path: str, body: bytes) -> aiohttp.ClientResponse:
         """Returns a successful response as soon as it begins. The caller closes it."""
-        headers = self.headers_for(address)
+        headers = self.headers_for(address) | self._token.headers()
         with connection_faults(address):
             response = await self._session.post(
                 address + path, data=io.BytesIO(body), headers=headers, allow_redirects=False

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Container, Coroutine
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from random import Random
 from typing import Any, TypeVar
 from weakref import WeakSet
@@ -21,6 +21,7 @@ from ._http import Http
 from ._links import Links
 from ._router import Router
 from ._store import FileSource, Store
+from ._token import Token
 
 T = TypeVar("T")
 
@@ -30,7 +31,7 @@ _PATIENCE_WITHOUT_TIMEOUT = 30.0
 @dataclass(frozen=True)
 class Settings:
     seeds: list[str]
-    token: str | None = field(repr=False)
+    token: Token
     ca_file: str | None
     connect_timeout: float | None
     files: FileSource = "store"

@@ -75,10 +75,11 @@ public final class Tidewater implements AutoCloseable {
     private Tidewater(Builder settings) {
         CompilerFault.requireSafeJvm();
         FileSource files = settings.files.get();
-        HttpOptions options = HttpOptions.defaults()
-                .withToken(settings.token.get().orElse(null))
-                .withCaFile(settings.caFile.get().orElse(null));
-        transport = new HttpTransport(options);
+        HttpOptions options = 
+                HttpOptions.defaults().withCaFile(settings.caFile.get().orElse(null));
+        transport = settings.tokenFile == null
+                ? new HttpTransport(options.withToken(settings.token))
+                : new HttpTransport(new TokenFile(settings.tokenFile, options));
         waiter = new Waiter(transport);
         Scheduler scheduler = transport.scheduler();
         Transport wrapped = settings.wrapper.apply(transport);
@@ -415,7 +416,8 @@ public final class Tidewater implements AutoCloseable {
         private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
 
         private final List<String> seeds;
-        private Supplier<Optional<String>> token = Variables.OF_PROCESS::token;
+        private @Nullable String token = Variables.OF_PROCESS.token().orElse(null);
+        private @Nullable Path tokenFile = Variables.OF_PROCESS.tokenFile().orElse(null);
         private Supplier<Optional<Path>> caFile = Variables.OF_PROCESS::caFile;
         private RouterOptions routing =
                 RouterOptions.defaults().withAppendLinger(APPEND_LINGER).withConnectTimeout(CONNECT_TIMEOUT);
@@ -431,7 +433,14 @@ public final class Tidewater implements AutoCloseable {
         }
 
         public Builder token(@Nullable String token) {
-            this.token = () -> Optional.ofNullable(token);
+            this.token = token;
+            tokenFile = null;
+            return this;
+        }
+
+        /** A file that holds the token. It is read for each new connection, so the token can be replaced while a job runs. */
+        public Builder tokenFile(Path file) {
+            tokenFile = file;
             return this;
         }
 

@@ -24,10 +24,11 @@ final class Variables {
     }
 
     Optional<String> token() {
-        return find("TIDEWATER_TOKEN_FILE")
-                .map(Variables::readToken)
-                .or(() -> find("TIDEWATER_TOKEN"))
-                .map(String::strip);
+        return find("TIDEWATER_TOKEN").map(String::strip);
+    }
+
+    Optional<Path> tokenFile() {
+        return find("TIDEWATER_TOKEN_FILE").map(Path::of);
     }
 
     Optional<Path> caFile() {
@@ -40,13 +41,5 @@ final class Variables {
 
     private Optional<String> find(String name) {
         return Optional.ofNullable(values.get(name)).filter(value -> !value.isBlank());
-    }
-
-    private static String readToken(String file) {
-        try {
-            return Files.readString(Path.of(file));
-        } catch (IOException e) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot read TIDEWATER_TOKEN_FILE: " + e, e);
-        }
     }
 }

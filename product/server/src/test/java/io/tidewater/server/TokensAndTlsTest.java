@@ -154,6 +154,20 @@ class TokensAndTlsTest {
         }
     }
 
+    @Test
+    void aClientSendsTheTokenThatItsFileHoldsNow() throws IOException {
+        Path file = Files.writeString(dir.resolve("job.token"), "a-token-that-was-removed\n");
+        try (Tidewater job = clientBuilder().tokenFile(file).build()) {
+            assertThatThrownBy(() -> job.describeTable("web.clicks")).hasMessageContaining("does not know the token");
+
+            Files.writeString(file, WEB_READER + "\n");
+            assertThat(job.describeTable("web.clicks").tablets()).isEqualTo(4);
+
+            Files.writeString(file, "");
+            assertThat(job.scan("web.clicks").count()).isNotNegative();
+        }
+    }
+
     private static Tidewater.Builder clientBuilder() {
         return Tidewater.builder(peer).caFile(dir.resolve("CERTIFICATE"));
     }

@@ -1,5 +1,6 @@
 package io.tidewater.cli.command;
 
+import io.tidewater.client.Tidewater;
 import io.tidewater.cli.terminal.Terminal;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,11 @@ public final class ClusterFlags {
         return url != null ? url : terminal.variable("TIDEWATER_URL").orElse("http://127.0.0.1:7400");
     }
 
-    @Nullable
-    String token(Terminal terminal) {
-        return token(tokenFile, terminal);
+    /** A client that has the flag's token, or else the variables'. It follows changes to a token file. */
+    Tidewater.Builder clientBuilder(Terminal terminal) {
+        Tidewater.Builder client = Tidewater.builder(url(terminal));
+        Path file = path(tokenFile, "TIDEWATER_TOKEN_FILE", terminal);
+        return file == null ? client.token(token(null, terminal)) : client.tokenFile(file);
     }
 
     /** The flag's token, or else the variables'. */

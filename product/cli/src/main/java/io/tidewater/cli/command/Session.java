@@ -47,8 +47,7 @@ public final class Session implements AutoCloseable {
     public Session(ClusterFlags flags, Terminal terminal) {
         this.flags = flags;
         this.terminal = terminal;
-        client = Tidewater.builder(flags.url(terminal))
-                .token(flags.token(terminal))
+        client = flags.clientBuilder(terminal)
                 .caFile(flags.caFile(terminal))
                 .files(terminal.variable("TIDEWATER_FILES")
                         .map(FileSource::parse)
