@@ -1,5 +1,6 @@
 """On default settings, while the rewrite after a change of columns cannot end, each reader gets right rows or an error."""
 
+import re
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -86,6 +87,8 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
             )
             assert [frame.where(where).count() for frame in frames] == [count] * 3
         assert [type(load.exception()) for load in loads] == [ServiceUnavailableError] * 2
+    for status in (cluster.run("status"), cluster.run("status", table)):
+        assert re.search(rf"readers of {table} have waited (under a|\d+) minute", status.stdout.decode())
     with pytest.raises(ServiceUnavailableError, match="Checkpoint again"):
         read_with_pyiceberg.pinned(receipt)
     with pytest.raises(ValueError, match="checkpoint-again"):
@@ -96,6 +99,7 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
 
     cluster.proxy.mischief = behave
     assert read_with_polars.pinned(readable_checkpoint(tw, table)).filter(pl.col("x") > 0.1).collect().height == 1
+    assert "have waited" not in cluster.run("status").stdout.decode()
     assert {where: in_catalog(table, where) for where in counts} == counts
     with pytest.raises(ServiceUnavailableError):
         read_with_pyiceberg.pinned(receipt)
@@ -110,6 +114,7 @@ def test_an_added_column_turns_nobody_away(cluster: FrailCluster, tw: Client) ->
 
     assert (in_catalog(table, "status = 'ok'"), in_catalog(table, "status is null")) == (1, 1)
     assert read_with_polars.pinned(receipt).filter(pl.col("status").is_null()).collect()["id"].to_list() == [1]
+    assert table not in cluster.run("status").stdout.decode()
 
 
 def test_a_dropped_column_turns_nobody_away(cluster: FrailCluster, tw: Client) -> None:

@@ -1646,6 +1646,16 @@ components:
         unmerged_bytes: {type: integer, format: int64}
         oldest_unmerged_millis: {type: integer, format: int64}
         problem: {type: string}
+        rewrites:
+          type: array
+          items: {$ref: '#/components/schemas/AwaitedRewrite'}
+    AwaitedRewrite:
+      type: object
+      description: A table that turns some stock readers away until its older files are written again.
+      required: [table, waited_millis]
+      properties:
+        table: {type: string}
+        waited_millis: {type: integer, format: int64}
     PoolStatus:
       type: object
       required: [workers, running, committing, triggered, background, failing]

@@ -1,5 +1,6 @@
 package io.tidewater.api.cluster;
 
+import io.tidewater.api.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ public record NodeStatus(
      * @param load the cost of the appends that it is offered, in bytes a second. A peak takes minutes to fade
      * @param unmergedBytes rows that are not in a base table yet, before compression
      * @param problem why it cannot be served, why its appends are told to wait, or why a pass is failing
+     * @param rewrites its tables whose stock readers have waited longest for a rewrite. Absent if none do
      */
     public record ShardStatus(
             String id,
@@ -53,7 +55,39 @@ public record NodeStatus(
             long rowsPerSecond,
             long unmergedBytes,
             long oldestUnmergedMillis,
-            @Nullable String problem) {}
+            @Nullable String problem,
+            @Nullable List<AwaitedRewrite> rewrites) {
+
+        public ShardStatus(
+                String id,
+                long epoch,
+                boolean serving,
+                long position,
+                long snapshotPosition,
+                int tablets,
+                long load,
+                long rowsPerSecond,
+                long unmergedBytes,
+                long oldestUnmergedMillis,
+                @Nullable String problem) {
+            this(
+                    id,
+                    epoch,
+                    serving,
+                    position,
+                    snapshotPosition,
+                    tablets,
+                    load,
+                    rowsPerSecond,
+                    unmergedBytes,
+                    oldestUnmergedMillis,
+                    problem,
+                    null);
+        }
+    }
+
+    /** A table that turns some stock readers away until its older files are written again. A new owner counts from zero. */
+    public record AwaitedRewrite(TableName table, long waitedMillis) {}
 
     /** How many pieces of work have made no progress for long, and the few that have waited longest. */
     public record Stalled(int count, List<Stall> oldest) {

@@ -6,6 +6,7 @@ import static io.tidewater.cli.operate.Verdict.Health.UNHEALTHY;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.cluster.NodeStatus.AwaitedRewrite;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.table.Generation;
@@ -15,6 +16,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.cli.checkpoint.Waits;
 import io.tidewater.cli.operate.Verdict.Reason;
 import io.tidewater.cli.terminal.Units;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,7 @@ record Diagnosis(Reply.Status status) {
         for (NodeStatus node : status.nodes()) {
             cutFromStore(node).ifPresent(reasons::add);
             stalls(node).forEach(reasons::add);
+            rewrites(node).map(Diagnosis::awaited).forEach(reasons::add);
             if (node.pool().failing() > 0) {
                 String failing = Words.counted(node.pool().failing(), "tablet");
                 reasons.add(new Reason(
@@ -64,6 +67,32 @@ record Diagnosis(Reply.Status status) {
                 .flatMap(route ->
                         Stream.concat(owner(route).flatMap(Diagnosis::cutFromStore).stream(), trouble(route).stream()))
                 .map(reason -> new Reason(reason.health(), "tablet " + tablet + ": " + reason.text(), reason.next()));
+    }
+
+    /** Whether stock readers are waiting for the table's files to be written again. */
+    Stream<Reason> ofReadersOf(TableName table) {
+        return status.nodes().stream()
+                .flatMap(Diagnosis::rewrites)
+                .filter(rewrite -> rewrite.table().equals(table))
+                .map(Diagnosis::awaited);
+    }
+
+    private static Stream<AwaitedRewrite> rewrites(NodeStatus node) {
+        return node.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.rewrites()))
+                .flatMap(List::stream);
+    }
+
+    /** The rewrite is planned work. If it fails or hangs, that shows as a stall. */
+    private static Reason awaited(AwaitedRewrite rewrite) {
+        // Whole minutes, so that a watch does not print it every second.
+        long minutes = Duration.ofMillis(rewrite.waitedMillis()).toMinutes();
+        return new Reason(
+                HEALTHY,
+                "PyIceberg, Polars and similar readers of " + rewrite.table() + " have waited "
+                        + (minutes == 0 ? "under a minute" : Words.counted(minutes, "minute"))
+                        + " for its older files to be written again",
+                "tidewater status " + rewrite.table() + " --watch");
     }
 
     /** A shard that serves tells of one failure, which may be another table's, so a tablet's own takes its place. */

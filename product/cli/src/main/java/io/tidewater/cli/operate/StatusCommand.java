@@ -102,6 +102,7 @@ public final class StatusCommand extends ClientAction {
                 tablets.add(Manifest.Tablet.of(view));
             }
         }
+        diagnosis.ofReadersOf(table).forEach(reasons::add);
         return new Look(new Verdict(reasons), diagnosis.status(), tablets);
     }
 

@@ -63,6 +63,7 @@ import io.tidewater.core.shard.pack.Packer;
 import io.tidewater.core.shard.publish.OwnCheckpoints;
 import io.tidewater.core.shard.publish.PublishWaiters;
 import io.tidewater.core.shard.publish.Publisher;
+import io.tidewater.core.shard.publish.SchemaRewrites;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
@@ -107,6 +108,7 @@ public final class Shard {
     private final NamespaceCalls namespaces;
     private final Throttles throttles;
     private final WholeSeals wholeSeals;
+    private final SchemaRewrites schemaRewrites;
     private final TransactionCalls transactions;
     private final JobCalls jobs;
     private final JobOutputCalls jobOutputs;
@@ -136,6 +138,7 @@ public final class Shard {
 
         var waiters = new PublishWaiters(context.log());
         var publisher = new Publisher(context, waiters);
+        schemaRewrites = publisher.schemaRewrites();
         wholeSeals = new WholeSeals(context, publisher);
         merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
         var maintainer = new Maintainer(context, leases.workers(), publisher);
@@ -434,7 +437,8 @@ public final class Shard {
                 load.rowsPerSecond(),
                 state.packReferences().unmergedBytes(),
                 mergeTrigger.oldestUnmergedMillis(),
-                problem());
+                problem(),
+                schemaRewrites.awaited());
     }
 
     /** A failing pass is often why appends are refused, so both are told. */

@@ -38,7 +38,7 @@ final class Visibility {
                 : new Call.Top(List.copyOf(grant.namespaces()), call.limit());
     }
 
-    /** A shard's problem, and a stall, may name any table. */
+    /** A shard's problem, its rewrites and a stall may name any table. */
     static Reply.Status hideProblems(Reply.Status status) {
         List<NodeStatus> nodes = status.nodes().stream()
                 .map(node -> new NodeStatus(
@@ -73,7 +73,7 @@ final class Visibility {
     }
 
     private static ShardStatus hideProblem(ShardStatus shard) {
-        return shard.problem() == null
+        return shard.problem() == null && shard.rewrites() == null
                 ? shard
                 : new ShardStatus(
                         shard.id(),
@@ -86,6 +86,6 @@ final class Visibility {
                         shard.rowsPerSecond(),
                         shard.unmergedBytes(),
                         shard.oldestUnmergedMillis(),
-                        "has a problem, which a token for every namespace can read");
+                        shard.problem() == null ? null : "has a problem, which a token for every namespace can read");
     }
 }

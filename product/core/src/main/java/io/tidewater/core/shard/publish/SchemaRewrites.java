@@ -1,12 +1,17 @@
 package io.tidewater.core.shard.publish;
 
+import io.tidewater.api.cluster.NodeStatus.AwaitedRewrite;
 import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a table's files are written again for stock readers, who misread some from before a schema change. It is
@@ -19,6 +24,9 @@ import java.util.function.Consumer;
 public final class SchemaRewrites {
     /** Long enough for the next command of a migration. */
     private static final Duration QUIET = Duration.ofSeconds(10);
+
+    /** A status goes out with every ping, so it names only so many tables of a shard. */
+    private static final int MOST_TOLD = 10;
 
     public enum Phase {
         /** The schema has just changed. */
@@ -45,6 +53,7 @@ public final class SchemaRewrites {
     private final Consumer<Tablet> onAwaited;
     private final Rests rests;
     private final Map<Tablet, RewriteState> rewrites = new WeakHashMap<>();
+    private final Map<Tablet, Long> turnedAwaySinceNanos = new LinkedHashMap<>();
 
     SchemaRewrites(ShardContext context, PublishWaiters waiters, Consumer<Tablet> onAwaited) {
         this.context = context;
@@ -57,7 +66,28 @@ public final class SchemaRewrites {
     public Upkeep upkeepOf(Tablet home) {
         Upkeep upkeep =
                 context.env().lake().upkeepOf(home.definition(), home.home().base());
+        if (upkeep == Upkeep.RENEWAL && turnsReadersAway(home)) {
+            turnedAwaySinceNanos.putIfAbsent(home, context.env().loop().nanoTime());
+        } else {
+            turnedAwaySinceNanos.remove(home);
+        }
         return upkeep == Upkeep.SHRINKING && !rests.isAtRest(home) ? Upkeep.NONE : upkeep;
+    }
+
+    /** The tables whose stock readers have waited longest, or null if none wait. */
+    public @Nullable List<AwaitedRewrite> awaited() {
+        turnedAwaySinceNanos.keySet().removeIf(home -> home.isDropped() || home.isRemoved());
+        long now = context.env().loop().nanoTime();
+        List<AwaitedRewrite> longest = turnedAwaySinceNanos.entrySet().stream()
+                .limit(MOST_TOLD)
+                .map(each -> new AwaitedRewrite(
+                        each.getKey().ref().table(), TimeUnit.NANOSECONDS.toMillis(now - each.getValue())))
+                .toList();
+        return longest.isEmpty() ? null : longest;
+    }
+
+    private boolean turnsReadersAway(Tablet home) {
+        return context.env().lake().mayBeMisread(home.definition(), home.home().base());
     }
 
     /** Of a table whose upkeep is {@link Upkeep#RENEWAL}. */
