@@ -1195,6 +1195,7 @@ components:
         revision: {type: integer, format: int32}
         limit: {$ref: '#/components/schemas/RateLimit'}
         retention: {$ref: '#/components/schemas/Retention'}
+        mixed_case: {type: boolean, description: Set by the cluster once a name in this namespace has had a capital letter.}
     Retention:
       type: object
       required: [column, keep_millis]

@@ -10,17 +10,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision how often they have changed, so that a late copy of one change cannot undo the next
  * @param retention only a default: a new table that has that column is given it, and no other table is affected
+ * @param mixedCase set by the cluster, for good, once any table's full name has had a capital letter in some spelling of this
+ *     namespace. Only the spelling in lower case has the mark. Absent otherwise
  */
 public record NamespaceRules(
         String namespace,
         int revision,
         @Nullable RateLimit limit,
-        @Nullable ByName retention) implements Rules {
+        @Nullable ByName retention,
+        @Nullable Boolean mixedCase) implements Rules {
 
     /** In the order of {@link #each}. */
     public enum Rule {
         LIMIT,
-        RETENTION
+        RETENTION,
+        MIXED_CASE
     }
 
     public NamespaceRules {
@@ -28,24 +32,28 @@ public record NamespaceRules(
     }
 
     public static NamespaceRules none(String namespace) {
-        return new NamespaceRules(namespace, 0, null, null);
+        return new NamespaceRules(namespace, 0, null, null, null);
     }
 
     @Override
     public List<?> each() {
-        return Arrays.asList(limit, retention);
+        return Arrays.asList(limit, retention, mixedCase);
     }
 
     @Override
     public NamespaceRules withRevision(int other) {
-        return new NamespaceRules(namespace, other, limit, retention);
+        return new NamespaceRules(namespace, other, limit, retention, mixedCase);
     }
 
     public NamespaceRules withRetention(@Nullable ByName other) {
-        return new NamespaceRules(namespace, revision, limit, other);
+        return new NamespaceRules(namespace, revision, limit, other, mixedCase);
     }
 
     public NamespaceRules withLimit(@Nullable RateLimit other) {
-        return new NamespaceRules(namespace, revision, other, retention);
+        return new NamespaceRules(namespace, revision, other, retention, mixedCase);
+    }
+
+    public NamespaceRules withMixedCase() {
+        return new NamespaceRules(namespace, revision, limit, retention, true);
     }
 }

@@ -39,6 +39,19 @@ public record TableName(String namespace, String name) implements Comparable<Tab
         return text;
     }
 
+    /** The one spelling that stands for all that differ from the text only in letter case. It is the lower case of most texts. */
+    public static String folded(String text) {
+        char[] letters = text.toCharArray();
+        for (int i = 0; i < letters.length; i++) {
+            letters[i] = Character.toLowerCase(Character.toUpperCase(letters[i]));
+        }
+        return new String(letters);
+    }
+
+    public TableName folded() {
+        return new TableName(folded(namespace), folded(name));
+    }
+
     private static String quoted(String text) {
         return "\"" + (text.length() > 300 ? text.substring(0, 300) + "..." : text) + "\"";
     }

@@ -735,6 +735,15 @@ public sealed interface Call<R extends Reply> {
             @Nullable String listKey,
             long incarnation) implements ToTablet<Reply.Done>, BetweenShards {}
 
+    /** Sets {@link NamespaceRules#mixedCase}, and is answered once every shard has it. */
+    @JsonTypeName("mark_mixed_case")
+    record MarkMixedCase(String namespace, long incarnation) implements ToNamespace<Reply.Namespace>, BetweenShards {}
+
+    /** Asks the shard that holds {@code position} for its tables whose names, or namespaces, are these but for letter case. */
+    @JsonTypeName("find_spellings")
+    record FindSpellings(long position, List<TableName> tables, long incarnation)
+            implements Routed<Reply.Spellings>, BetweenShards {}
+
     /** Gives a namespace's rules to the shard that holds {@code position}. */
     @JsonTypeName("install_namespace")
     record InstallNamespace(long position, NamespaceRules rules, long incarnation)

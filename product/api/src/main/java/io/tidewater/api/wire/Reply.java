@@ -122,6 +122,10 @@ public sealed interface Reply {
     @JsonTypeName("pause")
     record Pause(long nanos) implements Reply {}
 
+    /** Tables that one shard has, and that it is about to create. The next shard starts at {@code end}. */
+    @JsonTypeName("spellings")
+    record Spellings(List<TableName> existing, List<TableName> beginning, long end) implements Reply {}
+
     /** One shard's tables. The next shard starts at {@code end}. */
     @JsonTypeName("tables")
     record Tables(List<TableName> tables, long end) implements Reply {}

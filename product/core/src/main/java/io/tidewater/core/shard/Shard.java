@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.shard.calls.CaseTwins;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -98,6 +99,7 @@ public final class Shard {
     private final Scrubber scrubber;
     private final Reinstaller reinstaller;
     private final TableCalls tables;
+    private final CaseTwins twins;
     private final ColumnGainer gainer;
     private final StreamCalls streams;
     private final AppendCalls appends;
@@ -171,7 +173,8 @@ public final class Shard {
                 node.env().lake()::mayBeMisread);
         reinstaller = new Reinstaller(context);
         gainer = new ColumnGainer(context, lookup, views, publisher);
-        tables = new TableCalls(context, lookup, propagator, tombstones, views, publisher, waiters, reinstaller);
+        twins = new CaseTwins(context);
+        tables = new TableCalls(context, lookup, propagator, tombstones, views, publisher, waiters, reinstaller, twins);
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
@@ -197,6 +200,7 @@ public final class Shard {
         stats = new StatsCalls(context, lookup, waits);
         namespaces = new NamespaceCalls(context);
         namespaces.start();
+        twins.markEarlierTables();
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
@@ -321,6 +325,8 @@ public final class Shard {
                         NamespaceRules.Rule.LIMIT,
                         call.fromRevision(),
                         rules -> rules.withLimit(call.limit()));
+            case Call.MarkMixedCase call -> namespaces.markMixedCase(call);
+            case Call.FindSpellings call -> twins.answer(call);
             case Call.InstallNamespace call -> namespaces.install(call);
             case Call.Spend call -> Futures.completed(throttles.spend(call));
             case Call.CreateTable call -> tables.create(call);

@@ -47,6 +47,7 @@ class FormatDocumentTest {
             Map.entry(Long.class, "int"),
             Map.entry(double.class, "float"),
             Map.entry(boolean.class, "bool"),
+            Map.entry(Boolean.class, "bool"),
             Map.entry(String.class, "text"),
             Map.entry(byte[].class, "bytes"),
             Map.entry(ByteBuffer.class, "bytes"),

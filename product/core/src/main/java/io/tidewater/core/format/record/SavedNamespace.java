@@ -1,5 +1,6 @@
 package io.tidewater.core.format.record;
 
+import io.tidewater.core.format.Since;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
@@ -20,7 +21,8 @@ public record SavedNamespace(
         @Nullable Long rowsPerSecond,
         @Nullable Long bytesPerSecond,
         boolean spreading,
-        @Nullable DefaultRetention retention) {
+        @Nullable DefaultRetention retention,
+        @Since(5) @Nullable Boolean mixedCase) {
 
     public record DefaultRetention(String column, long keepMillis) {}
 
@@ -35,7 +37,8 @@ public record SavedNamespace(
                 rules.retention() == null
                         ? null
                         : new DefaultRetention(
-                                rules.retention().column(), rules.retention().keepMillis()));
+                                rules.retention().column(), rules.retention().keepMillis()),
+                rules.mixedCase());
     }
 
     /** The newest of each namespace, among those of any shards, for a state that every shard starts from. */
@@ -57,7 +60,8 @@ public record SavedNamespace(
                 name,
                 revision,
                 rowsPerSecond == null && bytesPerSecond == null ? null : new RateLimit(rowsPerSecond, bytesPerSecond),
-                retention == null ? null : new Retention.ByName(retention.column, retention.keepMillis));
+                retention == null ? null : new Retention.ByName(retention.column, retention.keepMillis),
+                mixedCase);
     }
 
     public SavedNamespace withoutRetention() {

@@ -49,6 +49,25 @@ public final class NamespaceCalls {
         return context.log().confirm().thenCompose(_ -> logUntilInForce(namespace, rule, fromRevision, change));
     }
 
+    /** The mark is never taken away, so a late copy of this call can undo nothing. */
+    public CompletableFuture<Reply> markMixedCase(Call.MarkMixedCase call) {
+        NamespaceRules now = state.rulesOf(call.namespace());
+        if (now.mixedCase() != null) {
+            return keepSpreading(call.namespace(), 0).thenApply(_ -> new Reply.Namespace(now));
+        }
+        if (isFullFor(now)) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    Limits.MAX_NAMESPACES_WITH_RULES + " namespaces have rules or names with capital letters, which is"
+                            + " the limit: write this name in lower case");
+        }
+        return log(now.withMixedCase().withRevision(now.revision() + 1), true).thenCompose(_ -> markMixedCase(call));
+    }
+
+    private boolean isFullFor(NamespaceRules now) {
+        return now.revision() == 0 && state.namespaces().size() >= Limits.MAX_NAMESPACES_WITH_RULES;
+    }
+
     public CompletableFuture<Reply> install(Call.InstallNamespace call) {
         return log(call.rules(), false)
                 .thenApply(_ -> new Reply.ShardEnd(state.shard().end()));
@@ -59,7 +78,7 @@ public final class NamespaceCalls {
             String namespace, NamespaceRules.Rule rule, int fromRevision, UnaryOperator<NamespaceRules> change) {
         NamespaceRules now = state.rulesOf(namespace);
         NamespaceRules wanted = change.apply(now);
-        boolean full = now.revision() == 0 && state.namespaces().size() >= Limits.MAX_NAMESPACES_WITH_RULES;
+        boolean full = isFullFor(now);
         if (now.equals(wanted) && (full || !state.ruleChangesOf(namespace).beginConfirming(rule, fromRevision))) {
             return keepSpreading(namespace, 0).thenApply(_ -> new Reply.Namespace(now));
         }
@@ -82,7 +101,7 @@ public final class NamespaceCalls {
         NamespaceRules rules = saved.restore();
         CompletableFuture<Void> attempt = spreading.get(rules);
         if (attempt == null) {
-            attempt = installFrom(state.shard().end(), HashSpace.SIZE, rules).thenCompose(_ -> log(rules, false));
+            attempt = installElsewhere(rules).thenCompose(_ -> log(rules, false));
             spreading.put(rules, attempt);
             attempt.whenComplete((_, failure) -> {
                 spreading.remove(rules);
@@ -95,16 +114,11 @@ public final class NamespaceCalls {
         return attempt;
     }
 
-    /** Only a shard knows where it ends. What lies beyond is halved, so a thousand shards take about ten steps. */
-    private CompletableFuture<Void> installFrom(long start, long end, NamespaceRules rules) {
-        if (start >= end) {
-            return Futures.done();
-        }
-        return context.call(new Call.InstallNamespace(start, rules, state.incarnation()))
-                .thenCompose(first -> {
-                    long middle = (first.end() + end) / 2;
-                    return Futures.allOf(installFrom(first.end(), middle, rules), installFrom(middle, end, rules));
-                });
+    private CompletableFuture<Void> installElsewhere(NamespaceRules rules) {
+        return EveryShard.from(
+                state.shard().end(),
+                position -> context.call(new Call.InstallNamespace(position, rules, state.incarnation()))
+                        .thenApply(Reply.ShardEnd::end));
     }
 
     private CompletableFuture<Void> log(NamespaceRules rules, boolean isSpreading) {

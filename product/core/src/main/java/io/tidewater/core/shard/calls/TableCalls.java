@@ -47,6 +47,7 @@ public final class TableCalls {
     private final Publisher publisher;
     private final PublishWaiters waiters;
     private final Reinstaller reinstaller;
+    private final CaseTwins twins;
 
     public TableCalls(
             ShardContext context,
@@ -56,7 +57,8 @@ public final class TableCalls {
             Views views,
             Publisher publisher,
             PublishWaiters waiters,
-            Reinstaller reinstaller) {
+            Reinstaller reinstaller,
+            CaseTwins twins) {
         this.context = context;
         this.state = context.state();
         this.lookup = lookup;
@@ -66,6 +68,7 @@ public final class TableCalls {
         this.publisher = publisher;
         this.waiters = waiters;
         this.reinstaller = reinstaller;
+        this.twins = twins;
     }
 
     public CompletableFuture<Reply> create(Call.CreateTable call) {
@@ -94,7 +97,7 @@ public final class TableCalls {
 
     private CompletableFuture<Reply> create(Call.CreateTable call, TableDefinition definition) {
         CompletableFuture<Void> logged = state.named(call.table(), 0) == null
-                ? logCreation(placed(definition))
+                ? twins.unlessTwin(call.table(), () -> logCreation(placed(definition)))
                 : context.log().barrier(Pace.NOW);
         return logged.thenCompose(_ -> {
             Tablet home = state.named(call.table(), 0);

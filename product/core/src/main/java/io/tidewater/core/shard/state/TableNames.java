@@ -1,5 +1,8 @@
 package io.tidewater.core.shard.state;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import java.util.ArrayList;
@@ -17,15 +20,61 @@ public final class TableNames {
 
     private final NavigableMap<String, NavigableSet<TableName>> namespaces = new TreeMap<>();
 
+    /** The names that have a capital letter, by their folded namespace and then their folded name. */
+    private final Map<String, Map<String, Set<TableName>>> capitalised = new TreeMap<>();
+
+    /** The namespaces that have a capital letter, by their folded name. Some may have no table any more. */
+    private final Map<String, Set<String>> spellings = new HashMap<>();
+
     void add(TableName table) {
+        TableName folded = table.folded();
+        if (!folded.equals(table)) {
+            capitalised
+                    .computeIfAbsent(folded.namespace(), _ -> new HashMap<>())
+                    .computeIfAbsent(folded.name(), _ -> new TreeSet<>())
+                    .add(table);
+            spellings.computeIfAbsent(folded.namespace(), _ -> new TreeSet<>()).add(table.namespace());
+        }
         namespaces
                 .computeIfAbsent(table.namespace(), _ -> new TreeSet<>(BY_NAME))
                 .add(table);
     }
 
     void remove(TableName table) {
+        TableName folded = table.folded();
+        Map<String, Set<TableName>> byName = capitalised.get(folded.namespace());
+        if (byName != null) {
+            byName.computeIfPresent(folded.name(), (_, tables) -> tables.remove(table) && tables.isEmpty() ? null : tables);
+            if (byName.isEmpty()) {
+                capitalised.remove(folded.namespace());
+                spellings.remove(folded.namespace());
+            }
+        }
         namespaces.computeIfPresent(
                 table.namespace(), (_, tables) -> tables.remove(table) && tables.isEmpty() ? null : tables);
+    }
+
+    /** The folded namespaces of the tables that have a capital letter in either part of their name. */
+    public List<String> mixedCaseNamespaces() {
+        return List.copyOf(capitalised.keySet());
+    }
+
+    /** Every table that has this name but for letter case, and one table of each spelling of its namespace. */
+    public List<TableName> spellingsOf(TableName table) {
+        TableName folded = table.folded();
+        var found = new ArrayList<>(
+                capitalised.getOrDefault(folded.namespace(), Map.of()).getOrDefault(folded.name(), Set.of()));
+        NavigableSet<TableName> inLowerCase = namespaces.get(folded.namespace());
+        if (inLowerCase != null) {
+            found.add(inLowerCase.contains(folded) ? folded : inLowerCase.first());
+        }
+        for (String spelling : spellings.getOrDefault(folded.namespace(), Set.of())) {
+            NavigableSet<TableName> tables = namespaces.get(spelling);
+            if (tables != null) {
+                found.add(tables.first());
+            }
+        }
+        return found;
     }
 
     public List<TableName> page(Call.ListTables call) {
