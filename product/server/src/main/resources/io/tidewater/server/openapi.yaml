@@ -869,6 +869,7 @@ components:
         format: {enum: [native, native_doubles, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
         schema_hash: {type: integer, format: int64, description: "For a part's batch, as the table's description gave it. It is refused if schema_id now means another schema."}
+        bearer: {type: string, description: "Nodes set this to a name for the sender's token. A client's value is ignored."}
         purpose: {enum: [commit, part, post], description: "For a transaction's rows, or a post, whose key is the cursor. Absent for a stream's batch."}
     FindKeyCall:
       type: object

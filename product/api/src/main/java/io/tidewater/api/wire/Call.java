@@ -28,6 +28,7 @@ import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,6 +269,8 @@ public sealed interface Call<R extends Reply> {
      * this call. Appends to a stream that share a request are logged in order.
      *
      * @param purpose absent for a stream's batch
+     * @param bearer names the access token that it came with, so that the owner can share a table's room among tokens. The node
+     *     that receives it sets this, whatever a client has sent
      */
     @JsonTypeName("append")
     record Append(
@@ -283,7 +286,8 @@ public sealed interface Call<R extends Reply> {
             RowFormat format,
             byte[] rows,
             @Nullable Purpose purpose,
-            @Nullable Long schemaHash)
+            @Nullable Long schemaHash,
+            @Nullable String bearer)
             implements ToTablet<Reply.Appended> {
         /** Says on the wire which {@link AppendKind} this is. */
         public enum Purpose {
@@ -295,6 +299,38 @@ public sealed interface Call<R extends Reply> {
             public String wireName() {
                 return name().toLowerCase(Locale.ROOT);
             }
+        }
+
+        /** As a client sends it. */
+        public Append(
+                TableName table,
+                String tableId,
+                int tablet,
+                String stream,
+                long token,
+                long offset,
+                long sequence,
+                int schemaId,
+                @Nullable String cursor,
+                RowFormat format,
+                byte[] rows,
+                @Nullable Purpose purpose,
+                @Nullable Long schemaHash) {
+            this(
+                    table,
+                    tableId,
+                    tablet,
+                    stream,
+                    token,
+                    offset,
+                    sequence,
+                    schemaId,
+                    cursor,
+                    format,
+                    rows,
+                    purpose,
+                    schemaHash,
+                    null);
         }
 
         /** A stream's batch. */
@@ -399,8 +435,8 @@ public sealed interface Call<R extends Reply> {
         /** The same text or Arrow rows, to be read by another schema's names. */
         public Append inSchema(int other) {
             return new Append(
-                    table, tableId, tablet, stream, token, offset, sequence, other, cursor, format, rows, purpose,
-                    null);
+                    table, tableId, tablet, stream, token, offset, sequence, other, cursor, format, rows, purpose, null,
+                    bearer);
         }
 
         /** Another batch of the same writer, schema and format. */
@@ -418,7 +454,28 @@ public sealed interface Call<R extends Reply> {
                     format,
                     newRows,
                     purpose,
-                    schemaHash);
+                    schemaHash,
+                    bearer);
+        }
+
+        public Append sentBy(@Nullable String other) {
+            return Objects.equals(bearer, other)
+                    ? this
+                    : new Append(
+                            table,
+                            tableId,
+                            tablet,
+                            stream,
+                            token,
+                            offset,
+                            sequence,
+                            schemaId,
+                            cursor,
+                            format,
+                            rows,
+                            purpose,
+                            schemaHash,
+                            other);
         }
     }
 

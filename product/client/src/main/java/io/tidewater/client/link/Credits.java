@@ -24,7 +24,8 @@ final class Credits {
             int schemaId,
             RowFormat format,
             Call.Append.@Nullable Purpose purpose,
-            @Nullable Long schemaHash) {
+            @Nullable Long schemaHash,
+            @Nullable String bearer) {
         // A record's own are slow until the JVM has fully compiled them, and would read every string.
         @Override
         public boolean equals(@Nullable Object object) {
@@ -35,6 +36,7 @@ final class Credits {
                     && format == other.format
                     && purpose == other.purpose
                     && Objects.equals(schemaHash, other.schemaHash)
+                    && Objects.equals(bearer, other.bearer)
                     && Objects.equals(tableId, other.tableId)
                     && Objects.equals(stream, other.stream)
                     && Objects.equals(table, other.table);
@@ -46,7 +48,7 @@ final class Credits {
         }
 
         Key in(RowFormat other) {
-            return new Key(table, tableId, tablet, stream, token, schemaId, other, purpose, schemaHash);
+            return new Key(table, tableId, tablet, stream, token, schemaId, other, purpose, schemaHash, bearer);
         }
     }
 
@@ -105,7 +107,8 @@ final class Credits {
                 append.schemaId(),
                 append.format(),
                 append.purpose(),
-                append.schemaHash());
+                append.schemaHash(),
+                append.bearer());
         Stream stream = streams.get(key);
         if (stream == null) {
             stream = bind(outgoing, key);
@@ -209,7 +212,8 @@ final class Credits {
                 key.format,
                 new byte[0],
                 key.purpose,
-                key.schemaHash);
+                key.schemaHash,
+                key.bearer);
         if (!writer.write(outgoing, new Frame.Bind(stream.number, shared))) {
             return null;
         }

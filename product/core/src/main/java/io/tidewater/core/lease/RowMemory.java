@@ -6,9 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's part of the node's room for rows that are not merged yet. */
 public interface RowMemory {
-    /** One tablet's appends that wait for room. */
+    /** Whose rows take room: those that one token sends to one table. {@code bearer} is null in a cluster without tokens. */
+    record Writer(TableName table, @Nullable String bearer) {}
+
+    /** One token's appends to one tablet that wait for room. */
     interface Line {
-        TableName table();
+        Writer writer();
 
         /** Lets some in if there is room for them, and returns whether it did. */
         boolean takeTurn();
@@ -52,11 +55,11 @@ public interface RowMemory {
     /** The most that one tablet may be promised, and the most that it may hold while memory is short. */
     long mostForATablet();
 
-    /** Whether some memory is free, but only for tables that have lately had less than this one. */
-    boolean isKeptForOthers(TableName table, long waitingBytes);
+    /** Whether some memory is free, but only for writers that have lately had less than this one. */
+    boolean isKeptForOthers(Writer writer, long waitingBytes);
 
-    /** Counts an append against its table's share. */
-    void letIn(TableName table, int rowBytes);
+    /** Counts an append against its writer's share. */
+    void letIn(Writer writer, int rowBytes);
 
     /** Gives the line turns, among those of all shards, until it is empty. */
     void await(Line line);

@@ -234,6 +234,11 @@ public final class Node {
         membership.handshake().check(sender, call);
     }
 
+    /** The level that the cluster is known to have reached. */
+    public int level() {
+        return env.level().current();
+    }
+
     /** After {@link #start}: what names this run of the process. */
     public String run() {
         return Objects.requireNonNull(routes.current().runOf(address), "the node has not started");

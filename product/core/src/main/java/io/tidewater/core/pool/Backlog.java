@@ -133,8 +133,8 @@ final class Backlog {
         return loop.nanoTime() - floodedUntilNanos < 0;
     }
 
-    private double greedOf(TableName table, long waitingBytes) {
-        return recentUsage.greedOf(table, (double) waitingBytes / Turn.BYTES);
+    private double greedOf(RowMemory.Writer writer, long waitingBytes) {
+        return recentUsage.greedOf(writer, (double) waitingBytes / Turn.BYTES);
     }
 
     private void lookSoon() {
@@ -161,7 +161,7 @@ final class Backlog {
     private void giveTurns() {
         lookDue = false;
         List<Ranked> moving = lines.stream()
-                .map(line -> new Ranked(line, greedOf(line.table(), line.waitingBytes())))
+                .map(line -> new Ranked(line, greedOf(line.writer(), line.waitingBytes())))
                 .sorted(Comparator.comparingDouble(Ranked::greed))
                 .collect(Collectors.toCollection(ArrayList::new));
         while (!moving.isEmpty()) {
@@ -287,8 +287,8 @@ final class Backlog {
         }
 
         @Override
-        public boolean isKeptForOthers(TableName table, long waitingBytes) {
-            if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(table, waitingBytes) > GREED_OF_A_FLOOD) {
+        public boolean isKeptForOthers(Writer writer, long waitingBytes) {
+            if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(writer, waitingBytes) > GREED_OF_A_FLOOD) {
                 return true;
             }
             if (!isShort()) {
@@ -301,14 +301,14 @@ final class Backlog {
             double ofATurn = Math.min(1, (double) waitingBytes / Turn.BYTES);
             most += ofATurn * Math.min(MOST_FOR_COMING, WEIGHT_OF_COMING * comingBytes / memory.limitBytes());
             double uploading = (double) (comingBytes - promisedBytes) / memory.limitBytes();
-            return !stranded && free >= 0 && free + (1 - ofATurn) * uploading < most * greedOf(table, waitingBytes);
+            return !stranded && free >= 0 && free + (1 - ofATurn) * uploading < most * greedOf(writer, waitingBytes);
         }
 
         /** While there is plenty, nobody's share matters, and an append is spared the look-ups. */
         @Override
-        public void letIn(TableName table, int rowBytes) {
+        public void letIn(Writer writer, int rowBytes) {
             if (isShort()) {
-                recentUsage.add(table, Turn.costOf(rowBytes));
+                recentUsage.add(writer, Turn.costOf(rowBytes));
             }
         }
 

@@ -1,11 +1,12 @@
 package io.tidewater.core.pool;
 
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.lease.RowMemory.Writer;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How much each namespace, and each table in it, has lately been let in. It forgets by bytes and not by the clock, so a
+ * How much each namespace, each table in it, and each token that writes to that table has lately been let in. It forgets by bytes and not by the clock, so a
  * node that stands still keeps its view of who filled it.
  */
 final class RecentUsage {
@@ -44,8 +45,9 @@ final class RecentUsage {
         this.fadeAfterBytes = fadeAfterBytes;
     }
 
-    void add(TableName table, long bytes) {
-        all.add(table.namespace(), bytes).add(table, bytes);
+    void add(Writer writer, long bytes) {
+        TableName table = writer.table();
+        all.add(table.namespace(), bytes).add(table, bytes).add(writer, bytes);
         sinceFading += bytes;
         if (sinceFading >= fadeAfterBytes) {
             sinceFading = 0;
@@ -63,15 +65,19 @@ final class RecentUsage {
     }
 
     /**
-     * From 0 to 1, which is the greediest table of the greediest namespace. A table bears a part of its namespace's
+     * From 0 to 1, which is the greediest token of the greediest table of the greediest namespace. A table bears a part of its namespace's
      * greed however little it has had itself, or a namespace could take everything by using ever other tables.
      *
      * @param wanted how much of a turn the table is waiting to send, which tells a quiet one from a flood's next
      */
-    double greedOf(TableName table, double wanted) {
+    double greedOf(Writer writer, double wanted) {
+        TableName table = writer.table();
         Account namespace = all.parts.get(table.namespace());
-        return namespace == null
-                ? 0
-                : all.ratioOf(table.namespace()) * (1 + Math.min(1, wanted) + 2 * namespace.ratioOf(table)) / 4;
+        if (namespace == null) {
+            return 0;
+        }
+        Account tokens = namespace.parts.get(table);
+        double own = tokens == null ? 0 : namespace.ratioOf(table) * tokens.ratioOf(writer);
+        return all.ratioOf(table.namespace()) * (1 + Math.min(1, wanted) + 2 * own) / 4;
     }
 }

@@ -52,7 +52,7 @@ public final class Gateway {
         return new Caller() {
             @Override
             public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> sent) {
-                Call.Routed<R> call = grant.mark(sent);
+                Call.Routed<R> call = mark(sent, grant);
                 return checked(
                         call,
                         grant,
@@ -78,8 +78,8 @@ public final class Gateway {
             }
 
             @Override
-            public CompletableFuture<?> credit(
-                    Call.Append stream, int bytes, Sender sender, CompletableFuture<?> over) {
+            public CompletableFuture<?> credit(Call.Append sent, int bytes, Sender sender, CompletableFuture<?> over) {
+                Call.Append stream = mark(sent, grant);
                 checkPeer(stream);
                 Route route = relay == null ? null : relay.routeOf(stream.position());
                 return relay != null && route != null
@@ -93,7 +93,8 @@ public final class Gateway {
             }
 
             @Override
-            public void append(Binding binding, Call.Append append, Sender sender, Executor bulk) {
+            public void append(Binding binding, Call.Append sent, Sender sender, Executor bulk) {
+                Call.Append append = mark(sent, grant);
                 checkPeer(append);
                 CallRules.checkBatch(append);
                 Route route = relay == null ? null : relay.routeOf(binding.position());
@@ -107,7 +108,7 @@ public final class Gateway {
 
             @Override
             public CompletableFuture<? extends Reply> answer(Call<?> sent) {
-                Call<?> call = grant.mark(sent);
+                Call<?> call = mark(sent, grant);
                 checkPeer(call);
                 Route route = relay == null || isPartialListing(call, grant) ? null : relay.routeOf(call);
                 if (relay == null || route == null) {
@@ -134,6 +135,16 @@ public final class Gateway {
         };
     }
 
+    /** The call as it goes on to its owner. An append that another node passes on already names the token that it came with. */
+    @SuppressWarnings("unchecked") // It stays the same kind of call.
+    private <C extends Call<?>> C mark(C call, Grant grant) {
+        if (call instanceof Call.Append append && !grant.allows(Role.NODE, Grant.EVERYWHERE)) {
+            // A node of 0.4 would refuse the field.
+            return (C) append.sentBy(node.level() >= 5 ? grant.bearer() : null);
+        }
+        return grant.mark(call);
+    }
+
     /** The cluster as this node sees it. */
     public CompletableFuture<Reply.Status> status(Grant grant) {
         return node.handle(new Call.GetStatus()).thenApply(reply -> switch (reply) {
@@ -158,7 +169,7 @@ public final class Gateway {
 
     /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
     CompletableFuture<? extends Reply> submit(Call<?> sent, Grant grant, boolean direct) {
-        Call<?> call = grant.mark(sent);
+        Call<?> call = mark(sent, grant);
         if (call instanceof Call.ScanTable scan) {
             return checked(call, grant, () -> BlockingCall.run(grant, sender -> scans.apply(sender, scan)));
         }

@@ -40,6 +40,7 @@ public final class Cluster {
     private final List<Runnable> starvedChores = new ArrayList<>();
     private Settings settings;
     private long heapBytes;
+    private boolean clientsHaveTokens;
     private long budgetBytes = 256 << 20;
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
     private int waitingCalls = Machine.WAITING_CALLS;
@@ -75,6 +76,15 @@ public final class Cluster {
 
     public SimulatedStore store() {
         return store;
+    }
+
+    /** From now on, nodes tell clients apart as if each had a token of its own. */
+    public void giveClientsTokens() {
+        clientsHaveTokens = true;
+    }
+
+    boolean clientsHaveTokens() {
+        return clientsHaveTokens;
     }
 
     public Network network() {

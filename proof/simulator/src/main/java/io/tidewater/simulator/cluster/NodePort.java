@@ -20,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** What the server puts in front of a node, without its tokens: sessions, their budgets, and relaying. */
+/** What the server puts in front of a node, without its checks of tokens: sessions, their budgets, and relaying. */
 final class NodePort implements Network.Port {
+    private final Cluster cluster;
     private final Network network;
     private final Host host;
     private final Scheduler sockets;
@@ -31,6 +32,7 @@ final class NodePort implements Network.Port {
     private @Nullable Sessions sessions;
 
     NodePort(Cluster cluster, Host host, Scheduler sockets, Node node, Executor bulk) {
+        this.cluster = cluster;
         this.network = cluster.network();
         this.host = host;
         this.sockets = sockets;
@@ -57,14 +59,20 @@ final class NodePort implements Network.Port {
     @Override
     public @Nullable Session accept(Pipe pipe, Host sender, boolean direct) {
         var service = new Service() {
+            private Call.Append withToken(Call.Append sent) {
+                return cluster.clientsHaveTokens() && sent.bearer() == null ? sent.sentBy(sender.name()) : sent;
+            }
+
             @Override
             public void check(Call<?> call) {}
 
             @Override
-            public CompletableFuture<?> credit(
-                    Call.Append stream, int bytes, Sender sender, CompletableFuture<?> over) {
+            public CompletableFuture<?> credit(Call.Append sent, int bytes, Sender waiting, CompletableFuture<?> over) {
+                Call.Append stream = withToken(sent);
                 Route route = direct ? null : relay.routeOf(stream.position());
-                return route != null ? relay.ask(route, stream, bytes, sender, over) : node.credit(stream, bytes, over);
+                return route != null
+                        ? relay.ask(route, stream, bytes, waiting, over)
+                        : node.credit(stream, bytes, over);
             }
 
             @Override
@@ -80,7 +88,8 @@ final class NodePort implements Network.Port {
             }
 
             @Override
-            public void append(Binding binding, Call.Append append, Sender waiting, Executor bulk) {
+            public void append(Binding binding, Call.Append sent, Sender waiting, Executor bulk) {
+                Call.Append append = withToken(sent);
                 Route route = direct ? null : relay.routeOf(binding.position());
                 if (route != null) {
                     network.passedOn(sender, host, append);

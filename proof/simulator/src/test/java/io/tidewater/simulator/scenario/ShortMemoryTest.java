@@ -1,7 +1,6 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.simulator.world.Fate;
@@ -9,8 +8,6 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** When packing cannot wait for its interval. */
 class ShortMemoryTest {
@@ -51,10 +48,8 @@ class ShortMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K121: a table's writers share its room for rows",
-            withExceptions = MultipleFailuresError.class)
-    void aClientThatFloodsATableLeavesRoomForItsOtherWriters() {
+    void aTokenThatFloodsATableLeavesRoomForItsOtherWriters() {
+        story.cluster.giveClientsTokens();
         var modest = story.await(story.newClient().open(Story.ORDERS, "modest"));
         var flood =
                 IntStream.range(0, 40).mapToObj(i -> story.open("flood-" + i)).toList();
@@ -69,7 +64,7 @@ class ShortMemoryTest {
         packs.lift();
 
         story.await(appended);
-        assertSoftly(fault -> fault.assertThat(wasPrompt).isTrue());
+        assertThat(wasPrompt).isTrue();
     }
 
     /** A child's first snapshot holds the rows that are not packed, and a snapshot cannot pass 2 GiB. */

@@ -131,7 +131,7 @@ final class AppendDecoder {
         return turns.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
             CompletableFuture<LogRecord.Append> decoded = admission
-                    .refusalToGrow(tablet)
+                    .refusalToGrow(tablet, call.bearer())
                     .map(refusal -> Futures.<LogRecord.Append>failed(refusal.toException()))
                     .orElseGet(() -> context.env().offload(check));
             return decoded.whenComplete((_, _) -> turns.endTurnSoon());

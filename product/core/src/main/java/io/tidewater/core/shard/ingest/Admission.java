@@ -31,8 +31,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a shard's appends into the node's memory. One that finds no room waits in its tablet's line, and so does an ask
- * for credit, whose rows stay with the client. A line's streams take turns. Runs on the loop.
+ * Lets a shard's appends into the node's memory. One that finds no room waits in a line, and so does an ask for credit,
+ * whose rows stay with the client. A tablet has one line for each token. Lines take turns, and so do a line's streams. Runs on the loop.
  */
 public final class Admission {
     /** A backfill waits all the time, briefly, and that is no problem. */
@@ -51,12 +51,18 @@ public final class Admission {
     /** A table whose appends are waiting. {@code letIn} rises whenever one of them gets in. */
     public record Wait(TableName table, long letIn, String cause) {}
 
+    private record LineKey(TabletRef tablet, @Nullable String bearer) {
+        static LineKey of(Call.Append call) {
+            return new LineKey(RowChecker.refOf(call), call.bearer());
+        }
+    }
+
     private final ShardContext context;
     private final RowMemory memory;
     private final Backpressure backpressure;
     private final OfferedLoad load;
     private final Throttles throttles;
-    private final Map<TabletRef, TabletLine> lines = new LinkedHashMap<>();
+    private final Map<LineKey, TabletLine> lines = new LinkedHashMap<>();
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
@@ -96,7 +102,7 @@ public final class Admission {
 
     /** Gives an append that has just come the credit that its stream was granted, if there is any. */
     public @Nullable Credit claim(Call.Append call) {
-        TabletLine line = lines.isEmpty() ? null : lines.get(RowChecker.refOf(call));
+        TabletLine line = lines.isEmpty() ? null : lines.get(LineKey.of(call));
         return line == null ? null : line.claim(call);
     }
 
@@ -120,21 +126,22 @@ public final class Admission {
             credit.line.redeem(call, bytes, credit);
             return null;
         }
-        TabletLine line = lines.isEmpty() ? null : lines.get(tablet.ref());
+        TabletLine line = lines.isEmpty() ? null : lines.get(new LineKey(tablet.ref(), call.bearer()));
         if ((line == null || line.waiting.isEmpty())
                 && closedThrottleOf(call.table()) == null
-                && backpressure.obstacleFor(tablet, bytes) == null) {
-            count(tablet.ref().table(), bytes, call.rows().length);
+                && backpressure.obstacleFor(tablet, call.bearer(), bytes) == null) {
+            count(tablet.ref(), call.bearer(), bytes, call.rows().length);
             return null;
         }
-        return lineOf(tablet.ref()).join(new Waiter(call.stream(), bytes, false, sender::hasLeft));
+        return lineOf(new LineKey(tablet.ref(), call.bearer()))
+                .join(new Waiter(call.stream(), bytes, false, sender::hasLeft));
     }
 
     /** Completes once memory is set aside for the append, which is until {@code over} completes, or with a failure. */
     public CompletableFuture<Reply> ask(Call.Append stream, int bytes, CompletableFuture<?> over) {
         load.offered(stream.position(), bytes);
         var ask = new Waiter(stream.stream(), bytes, true, over::isDone);
-        TabletLine line = lineOf(RowChecker.refOf(stream));
+        TabletLine line = lineOf(LineKey.of(stream));
         CompletableFuture<Reply> outcome = line.join(ask);
         over.thenRun(() -> line.withdraw(ask));
         return outcome;
@@ -149,8 +156,8 @@ public final class Admission {
     }
 
     /** For a batch that was let in by its size as sent, and is about to grow: its refusal, if the room has gone since. */
-    public Optional<Reply.Failure> refusalToGrow(Tablet tablet) {
-        return Optional.ofNullable(backpressure.refusalFor(tablet)).map(this::refuse);
+    public Optional<Reply.Failure> refusalToGrow(Tablet tablet, @Nullable String bearer) {
+        return Optional.ofNullable(backpressure.refusalFor(tablet, bearer)).map(this::refuse);
     }
 
     /** Answers an append that cannot wait. */
@@ -185,9 +192,10 @@ public final class Admission {
         return List.copyOf(byTable.values());
     }
 
-    private void count(TableName table, int bytes, int sentBytes) {
-        memory.letIn(table, bytes);
-        Throttle throttle = throttles.of(table);
+    private void count(TabletRef tablet, @Nullable String bearer, int bytes, int sentBytes) {
+        memory.letIn(new RowMemory.Writer(tablet.table(), bearer), bytes);
+        backpressure.letIn(tablet, bearer, bytes);
+        Throttle throttle = throttles.of(tablet.table());
         if (throttle != null) {
             throttle.letIn(sentBytes);
         }
@@ -198,8 +206,8 @@ public final class Admission {
         return throttle != null && throttle.isClosed() ? throttle : null;
     }
 
-    private TabletLine lineOf(TabletRef tablet) {
-        return lines.computeIfAbsent(tablet, TabletLine::new);
+    private TabletLine lineOf(LineKey key) {
+        return lines.computeIfAbsent(key, TabletLine::new);
     }
 
     /** A node that let nothing in would never write, and so never learn that it has lost its claim (rule R6). */
@@ -249,6 +257,7 @@ public final class Admission {
 
     private final class TabletLine implements RowMemory.Line {
         private final TabletRef ref;
+        private final @Nullable String bearer;
 
         /** The first stream has the next turn. */
         private final SequencedMap<String, SequencedSet<Waiter>> waiting = new LinkedHashMap<>();
@@ -272,12 +281,17 @@ public final class Admission {
         private long keptUntilNanos = now();
         private long lastLetIn = letIn;
 
-        TabletLine(TabletRef ref) {
-            this.ref = ref;
+        TabletLine(LineKey key) {
+            this.ref = key.tablet;
+            this.bearer = key.bearer;
         }
 
         @Override
-        public TableName table() {
+        public RowMemory.Writer writer() {
+            return new RowMemory.Writer(table(), bearer);
+        }
+
+        TableName table() {
             return ref.table();
         }
 
@@ -314,7 +328,7 @@ public final class Admission {
             }
             // It is left to the append to find out what has become of a tablet that is not here.
             Tablet tablet = context.state().find(ref);
-            obstacle = tablet == null ? null : backpressure.obstacleFor(tablet, waitingBytes);
+            obstacle = tablet == null ? null : backpressure.obstacleFor(tablet, bearer, waitingBytes);
             if (tablet != null && obstacle != null) {
                 standStill(tablet, obstacle);
                 return false;
@@ -397,7 +411,7 @@ public final class Admission {
                 waiter.outcome.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the sender has stopped waiting"));
                 return;
             }
-            count(table(), waiter.bytes, waiter.bytes);
+            count(ref, bearer, waiter.bytes, waiter.bytes);
             if (waiter.isAsk) {
                 waiter.addTo(promised);
                 promise(waiter.bytes);
@@ -422,7 +436,7 @@ public final class Admission {
         void redeem(Call.Append call, int bytes, Credit credit) {
             credit.giveBack();
             if (bytes > credit.bytes) {
-                memory.letIn(table(), bytes - credit.bytes);
+                memory.letIn(writer(), bytes - credit.bytes);
             }
             lastLetIn = ++letIn;
             SequencedSet<Waiter> earlier = waiting.get(call.stream());
@@ -472,7 +486,7 @@ public final class Admission {
 
         void forgetIfIdle() {
             if (waiting.isEmpty() && promised.isEmpty() && claimed == 0 && !throttled && now() - keptUntilNanos >= 0) {
-                lines.remove(ref, this);
+                lines.remove(new LineKey(ref, bearer), this);
             }
         }
 
