@@ -184,7 +184,7 @@ class TokensAndTlsTest {
                                         .ok()
                                         .get("handle")
                                         .asText(),
-                        "[]")
+                        Http.rows(1, 2))
                 .status();
         int revision = 0;
         for (Http node : List.of(stranger, new Http(peer, Map.of(), trusting(keys)))) {
