@@ -28,3 +28,12 @@ The refusal itself is `bad_request`. With `table_exists`, a client that creates 
 
 A shard marks the namespaces of its own older tables once the cluster is at level 5. Twins that already exist stay. The manual's catalog for Trino sets
 `case-insensitive-name-matching`, which makes them an error there.
+
+## What it costs
+
+From Python, on two nodes of `tidewater dev` with 12 shards, which shared four busy cores. Each case ran twice.
+
+| | lower case | with capitals |
+| --- | --- | --- |
+| one creation | 6 to 29 ms | 26 to 168 ms |
+| 1,000 creations, 100 at a time | 1.0 and 1.7 s | 4.4 and 4.1 s |

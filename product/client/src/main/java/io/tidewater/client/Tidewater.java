@@ -75,7 +75,7 @@ public final class Tidewater implements AutoCloseable {
     private Tidewater(Builder settings) {
         CompilerFault.requireSafeJvm();
         FileSource files = settings.files.get();
-        HttpOptions options = 
+        HttpOptions options =
                 HttpOptions.defaults().withCaFile(settings.caFile.get().orElse(null));
         transport = settings.tokenFile == null
                 ? new HttpTransport(options.withToken(settings.token))

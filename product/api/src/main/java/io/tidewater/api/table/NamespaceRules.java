@@ -18,7 +18,8 @@ public record NamespaceRules(
         int revision,
         @Nullable RateLimit limit,
         @Nullable ByName retention,
-        @Nullable Boolean mixedCase) implements Rules {
+        @Nullable Boolean mixedCase)
+        implements Rules {
 
     /** In the order of {@link #each}. */
     public enum Rule {

@@ -1,7 +1,7 @@
 package io.tidewater.cli.command;
 
-import io.tidewater.client.Tidewater;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.client.Tidewater;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

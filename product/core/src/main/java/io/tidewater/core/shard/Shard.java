@@ -1,6 +1,5 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.core.shard.calls.CaseTwins;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -25,6 +24,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.calls.AppendCalls;
 import io.tidewater.core.shard.calls.AppendStore;
+import io.tidewater.core.shard.calls.CaseTwins;
 import io.tidewater.core.shard.calls.CheckpointCalls;
 import io.tidewater.core.shard.calls.CheckpointWaits;
 import io.tidewater.core.shard.calls.ColumnGainer;

@@ -1,13 +1,13 @@
 package io.tidewater.simulator.scenario;
 
-import java.time.Duration;
-import io.tidewater.core.format.Levels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.Levels;
 import io.tidewater.simulator.cluster.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +65,9 @@ class CaseTwinsTest {
     void aNamespaceWithoutCapitalsAsksNoOtherShard() {
         try (var story = new Story(Story.hasty().shards(6), 1)) {
             create(story, "web.Clicks");
-            story.cluster.network().hold(request -> request.calls().stream().anyMatch(Call.FindSpellings.class::isInstance));
+            story.cluster
+                    .network()
+                    .hold(request -> request.calls().stream().anyMatch(Call.FindSpellings.class::isInstance));
 
             for (int i = 0; i < 6; i++) {
                 create(story, "shop.t" + i);

@@ -1,9 +1,9 @@
 package io.tidewater.core.format.record;
 
-import io.tidewater.core.format.Since;
 import io.tidewater.api.table.NamespaceRules;
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
+import io.tidewater.core.format.Since;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

@@ -146,12 +146,14 @@ public final class CaseTwins {
         Search search = searches.getFirst();
         List<TableName> names = List.copyOf(search.names);
         var found = new Found(new TreeSet<>(), new TreeSet<>());
-        EveryShard.from(0, position -> context.call(new Call.FindSpellings(position, names, state.incarnation()))
-                        .thenApply(shard -> {
-                            found.existing.addAll(shard.existing());
-                            found.beginning.addAll(shard.beginning());
-                            return shard.end();
-                        }))
+        EveryShard.from(
+                        0,
+                        position -> context.call(new Call.FindSpellings(position, names, state.incarnation()))
+                                .thenApply(shard -> {
+                                    found.existing.addAll(shard.existing());
+                                    found.beginning.addAll(shard.beginning());
+                                    return shard.end();
+                                }))
                 .whenComplete((_, failure) -> {
                     searches.removeFirst();
                     if (!searches.isEmpty()) {

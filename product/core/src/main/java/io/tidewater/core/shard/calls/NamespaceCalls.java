@@ -1,7 +1,6 @@
 package io.tidewater.core.shard.calls;
 
 import io.tidewater.api.Limits;
-import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.NamespaceRules;

@@ -1,16 +1,16 @@
 package io.tidewater.core.shard.state;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -44,7 +44,8 @@ public final class TableNames {
         TableName folded = table.folded();
         Map<String, Set<TableName>> byName = capitalised.get(folded.namespace());
         if (byName != null) {
-            byName.computeIfPresent(folded.name(), (_, tables) -> tables.remove(table) && tables.isEmpty() ? null : tables);
+            byName.computeIfPresent(
+                    folded.name(), (_, tables) -> tables.remove(table) && tables.isEmpty() ? null : tables);
             if (byName.isEmpty()) {
                 capitalised.remove(folded.namespace());
                 spellings.remove(folded.namespace());
