@@ -219,3 +219,12 @@ async def test_of_the_connections_that_are_long_unused_the_newest_is_kept(node: 
     await node.keep_alive_until(late, pings=True)
 
     assert [address for address, health in node.health if health is Health.CLOSED] == ["b"]
+
+
+@pytest.mark.parametrize(("more", "result"), [({"next_offset": 5}, "appended"), ({}, "error")])
+def test_a_forgotten_batch_counts_as_stored_only_if_its_own_token_filled_its_place(
+    more: dict[str, int], result: str
+) -> None:
+    error = {"result": "error", "code": "commit_forgotten", "message": "cannot tell"} | more
+
+    assert _wire.reply_in(Kind.REPLY, json.dumps(error).encode())["result"] == result

@@ -218,3 +218,13 @@ def test_deleting_a_name_keeps_its_rows_and_a_stream_of_that_name(tw: tidewater.
     with refused(ErrorCode.NO_SUCH_TABLE, "no table"):
         tw.transaction("out.nothing", "job")
     assert (tw.transaction(table, "job").cursor, ids(tw, table)) == (None, [0, 1])
+
+
+def test_a_part_is_committed_only_under_the_stamp_of_its_staging(tw: tidewater.Client, table: str) -> None:
+    part = tw.stage(table, [{"id": 1}])
+    assert not part.endswith("00000000.1")
+
+    with pytest.raises(TidewaterError, match="no staged part"):
+        tw.transaction(table, "job").commit(parts=[f"{part[:28]}00000001.1"])
+
+    assert tw.transaction(table, "job").commit(parts=[part]) == 1

@@ -46,12 +46,12 @@ class UnsettledLossesTest {
         }),
         APPENDS_AGAIN_AFTER_RESUMING(false, job -> {
             job.lose().open().cursor();
-            catchThrowable(job::append);
+            assertThat(catchThrowable(job::append)).isNotNull();
         }),
         ABANDONS(true, job -> job.lose().writer.abandon()),
         ABANDONS_FIRST(true, job -> {
             job.writer.abandon();
-            catchThrowable(job::append);
+            assertThat(catchThrowable(job::append)).isNotNull();
         }),
         READS_THE_CURSOR(true, job -> job.lose().open().cursor()),
         READS_THE_OFFSET_IN_ANOTHER_CLIENT(true, job -> new Job(job.lose().name).writer.nextOffset()),
@@ -89,7 +89,7 @@ class UnsettledLossesTest {
     private static void inThread(Runnable task) {
         var thread = new Thread(task);
         thread.start();
-        catchThrowable(thread::join);
+        assertThat(catchThrowable(thread::join)).isNull();
     }
 
     /** Its node fences every batch, once the story asks for that or has ended. */

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public enum ProtocolVersion {
     /** Acknowledges a batch whose place is taken even if it cannot compare the rows, and marks that reply as unverified. */
-    V1,
+    V1(1),
 
     /** Acknowledges only what is proved to be stored, and has each part's native batch name the hash of its schema. */
-    V2;
+    V2(2);
 
     public static final String HEADER = "Tidewater-Protocol";
     public static final ProtocolVersion NEWEST = V2;
@@ -26,8 +26,14 @@ public enum ProtocolVersion {
             ErrorCode.BAD_REQUEST,
             "a part's batch in the native encoding needs schema_hash, as describing the table gave it");
 
+    private final int number;
+
+    ProtocolVersion(int number) {
+        this.number = number;
+    }
+
     public int number() {
-        return ordinal() + 1;
+        return number;
     }
 
     /** The version for a client that sent this header, or none. */
@@ -39,7 +45,7 @@ public enum ProtocolVersion {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, HEADER + " must be a version's number, such as " + NEWEST.number());
         }
-        return values()[Math.min(Integer.parseInt(header), NEWEST.number()) - 1];
+        return Integer.parseInt(header) == V1.number ? V1 : NEWEST;
     }
 
     /** The frame, or its refusal if a client of this version may not send it. A peer relays calls of every version, so it is not asked. */

@@ -55,6 +55,7 @@ public final class RuleChanges {
      * For a change that finds its rule at the value that it sets. Returns whether the caller must raise the revision, so that no change
      * from before can follow. It need not if the rule has been set since {@code revision}, as it has for a repeat.
      */
+    @SuppressWarnings("EnumOrdinal") // A rule's constant has its place in Rules.each.
     public boolean beginConfirming(Enum<?> rule, int revision) {
         boolean needed = setAtLeast[rule.ordinal()] <= revision && revision <= current.revision();
         if (needed) {
