@@ -22,7 +22,7 @@ from tidewater._values import _objects
 from tidewater._write import _parts
 
 NODES = 1
-PACKAGE = str(Path(_parts.__file__).parent)
+PACKAGE = str(Path(_parts.__file__).parents[1])
 
 
 def stop(*_: object) -> None:

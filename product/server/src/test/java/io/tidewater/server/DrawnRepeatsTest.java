@@ -221,11 +221,11 @@ class DrawnRepeatsTest {
         private String write(int place, String quoted) {
             String rows = Http.quoted(quoted);
             String holder = handle[0] + "." + handle[1];
-            String commit = path + "/transactions/job/commit?handle=" + holder + "." + (place + 1);
+            String commit = path + "/transactions/job/commit?handle=" + holder + "." + (place + 1) + ".s0";
             return outcomeOf(
                     switch (way) {
                         case STREAM_ROUTE ->
-                            http.post(path + "/streams/job/append?handle=" + holder + "&offset=" + 2 * place, rows)
+                            http.post(path + "/streams/job/append?handle=" + holder + ".s0&offset=" + 2 * place, rows)
                                     .json();
                         case STREAM_CALL -> call("null", "job", handle[1], 2 * place, place + 1, rows);
                         case COMMIT_ROUTE -> http.post(commit, rows).json();
