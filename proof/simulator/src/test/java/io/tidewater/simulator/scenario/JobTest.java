@@ -4,6 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.job.JobName;
 import io.tidewater.api.job.JobState;
 import io.tidewater.api.table.TableName;
@@ -76,19 +77,32 @@ class JobTest {
     }
 
     @Test
-    void aFencedCopyOnAStaleOwnerCannotTakeTheReservationOfItsSuccessor() {
-        var commit = story.await(open(story.newClient()).stage(List.of(SUMMARY), 1));
-        Machine stale = story.cluster.ownerOf(JobName.recordsOf("shop"), 0).orElseThrow();
-        var reserving = story.hold(story.logging(LogRecord.Reserve.class));
-        CompletableFuture<Long> fenced = commit.get();
-        story.untilHit(reserving);
-        stale.pause();
-        reserving.lift();
+    void aNewOwnerFinishesACommitThatNobodyAsksAbout() {
+        Client dying = story.newClient();
+        var decision = story.when(story.logging(LogRecord.Decide.class), Fate.LANDS_UNANSWERED);
+        open(dying).commit(OUTPUTS, 3);
+        story.untilHit(decision);
+        dying.host().kill();
+        story.cluster.ownerOf(JobName.recordsOf("shop"), 0).orElseThrow().kill();
+        decision.lift();
+
+        story.pass(PART_SECONDS / 2);
+
+        assertThat(List.of(rowsIn(DETAIL), rowsIn(SUMMARY))).containsExactly(3, 3);
+    }
+
+    @Test
+    void aFencedCopysLateReservationCannotOustThatOfItsSuccessor() {
+        JobCopy first = open(story.newClient());
+        var late = story.cluster.network().hold(request -> request.calls().stream()
+                .anyMatch(call -> call instanceof Call.ReserveParts reserve && reserve.token() == first.state().token()));
+        CompletableFuture<Long> fenced = first.commit(List.of(SUMMARY), 1);
+        story.untilHit(late);
         var version = holdVersionOf(SUMMARY);
         CompletableFuture<Long> successor = open(story.newClient()).commit(OUTPUTS, 3);
         story.untilHit(version);
 
-        stale.host().wake();
+        late.lift();
         story.pass(3);
         version.lift();
 
