@@ -49,6 +49,25 @@ Table ids would not do, since a restore changes them all.
   All of a namespace's jobs share one table, so when one is torn, the tables of all of them are read again.
 - **That catch-up read tables again in vain** where a need could never be met, after a drop or a loss. The simulator found the superseded copies in 2 of 120 seeds. It now looks at the logs first.
 
+## Measured
+
+One run reads the new rows of one input, and writes them to one output and a count to another. Three nodes, the store without delays and the job shared four cores of a busy machine.
+The small figure is the median of 30 or 40 runs, and the large one of three. The command line had three and one.
+
+| | 1,000 rows, at first | 1,000 rows | 3 million rows |
+| --- | --- | --- | --- |
+| two transactions, in Python | 80 ms | 80 ms | 0.85 s |
+| a job in Python | 251 ms | 82 ms | 0.52 s |
+| in Java | 250 ms | 67 ms | 0.67 s |
+| over HTTP, one part at a time | 376 ms | 82 ms | 1.5 s |
+| five commands, without the launcher's class caches | 3.4 s | 3.0 s | 3.8 s |
+
+The first figures are multiples of 125 ms: a staged batch's record and an output's version each waited for the log's next shared write. Both are now written at once, which costs a batch at most one more PUT beside
+its two. The two changes were not timed apart. On a real store a small job should be slower than two transactions, since it makes about twice as many trips in a row. That was not measured.
+
+Two copies of the manual's job ran through 120 random kills, 90 of a copy and 30 of a node. In 311 commits, each of 7,458 rows reached both outputs once.
+The simulator found one fault that those runs had missed: a restore set every staged batch's token to 0, and so lost a decided commit's reserved rows.
+
 ## Left out
 
 Outputs do not change at one instant, since each has its own Iceberg pointer. A job cannot replace rows. Even a few rows are staged as files, where a transaction would put them in the log.

@@ -29,6 +29,8 @@ The price is that the receipt must still be readable at the commit, which is an 
 
 It is a call of its own, `commit_if_unchanged`, because a node of 0.4 ignores unknown fields and would have replaced the rows unchecked. Nothing new is stored, so it needs no level.
 
+Replacing 1,000 of 3 million rows took 71 to 101 ms with the check, and 90 to 113 ms without it once the files were split, on a store without delays.
+
 ## The default
 
 The jobs that lose rows today do not say `read`, so the clients say it for them when they have read the table inside the transaction.

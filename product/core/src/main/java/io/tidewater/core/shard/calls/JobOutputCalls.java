@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.calls;
 
+import io.tidewater.core.shard.publish.PublishWaiters;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -24,9 +25,11 @@ public final class JobOutputCalls {
     private final ShardContext context;
     private final Lookup lookup;
     private final Publisher publisher;
+    private final PublishWaiters waiters;
     private final CallsUnderWay underWay = new CallsUnderWay();
 
-    public JobOutputCalls(ShardContext context, Lookup lookup, Publisher publisher) {
+    public JobOutputCalls(ShardContext context, Lookup lookup, Publisher publisher, PublishWaiters waiters) {
+        this.waiters = waiters;
         this.context = context;
         this.lookup = lookup;
         this.publisher = publisher;
@@ -73,8 +76,11 @@ public final class JobOutputCalls {
                 call.cursor(),
                 JobRecords.reservedFor(call.token(), home),
                 null);
+        // A version that somebody waits for is logged at once, and the job's outputs are apart until then.
+        CompletableFuture<Void> waiting = waiters.until(home, () -> isStored(call, home));
         return publisher
                 .publish(home, commit, null, () -> {})
+                .whenComplete((_, _) -> waiting.cancel(false))
                 .thenRun(() -> context.counters().add(Counters.Count.ROWS, commit.rows()));
     }
 

@@ -172,7 +172,7 @@ public final class Stager {
                                                                         staged,
                                                                         uploadId.number(),
                                                                         batch.batch().length),
-                                                                ShardLog.Pace.GATHER);
+                                                                ShardLog.Pace.NOW);
                                             }));
             return logged.whenComplete((result, failure) -> {
                 if (failure == null) {
