@@ -20,6 +20,8 @@ public record JobState(
         List<Output> outputs,
         @Nullable String problem) {
     /**
+     * What the job has written to one table.
+     *
      * @param commits how many of the job's commits had rows for this table
      * @param finishing the node has yet to confirm that the last of them is in the table
      */

@@ -42,7 +42,7 @@ class SeedsTest {
                                 "a stray landed beyond a link",
                                 "a log moved to another bucket",
                                 "a loss was accepted",
-"finished RUN_JOB",
+                                "finished RUN_JOB",
                                 "a backup followed a loss",
                                 "the level rose amid faults",
                                 "a batch was given up",

@@ -4,10 +4,10 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.api.wire.Call;
 import io.tidewater.api.job.JobName;
 import io.tidewater.api.job.JobState;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
@@ -94,8 +94,11 @@ class JobTest {
     @Test
     void aFencedCopysLateReservationCannotOustThatOfItsSuccessor() {
         JobCopy first = open(story.newClient());
-        var late = story.cluster.network().hold(request -> request.calls().stream()
-                .anyMatch(call -> call instanceof Call.ReserveParts reserve && reserve.token() == first.state().token()));
+        var late = story.cluster
+                .network()
+                .hold(request -> request.calls().stream()
+                        .anyMatch(call -> call instanceof Call.ReserveParts reserve
+                                && reserve.token() == first.state().token()));
         CompletableFuture<Long> fenced = first.commit(List.of(SUMMARY), 1);
         story.untilHit(late);
         var version = holdVersionOf(SUMMARY);

@@ -25,6 +25,8 @@ public record SavedJob(long commit, List<Input> inputs, List<Output> outputs) {
     public record Input(TableName table, String position) {}
 
     /**
+     * What the job has written to one table.
+     *
      * @param commits how many of the job's commits had rows for this table
      * @param lastCommit the job's number for the last of those
      * @param lastRows that commit's rows for this table

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard.calls;
 
-import io.tidewater.core.shard.publish.PublishWaiters;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -15,6 +14,7 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.Replies;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.publish.PublishWaiters;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.Tablet;
