@@ -42,6 +42,7 @@ class Client:
     Methods block, riding out any change of owner, until they have a result or a `TidewaterError` that no retry would
     cure. Settings that are not given come from the `TIDEWATER_*` variables. `connect_timeout` bounds only the wait for
     the first answer from any node. `files` says where scans get a table's Parquet files: "store", "node" or "off".
+    `cut_nanoseconds` has times cut to the microseconds that a column holds, instead of refused.
     """
 
     def __init__(
@@ -52,8 +53,10 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         connect_timeout: float | None = 30.0,
         files: FileSource | None = None,
+        cut_nanoseconds: bool = False,
     ) -> None:
         self._files = files
+        self._cut_nanoseconds = cut_nanoseconds
         self._given = url, token, ca_file, connect_timeout
         self._borrowed: Token | None = None
         self._current: Session | None = None
@@ -69,6 +72,7 @@ class Client:
             os.fspath(ca_file) if ca_file else os.environ.get("TIDEWATER_CA_FILE"),
             connect_timeout,
             parse_source(self._files or os.environ.get("TIDEWATER_FILES") or "store"),
+            cut_nanoseconds=self._cut_nanoseconds,
         )
 
     def _session(self) -> Session:

@@ -51,6 +51,7 @@ class Table:
     gains_columns: bool = False
     retention: Retention | None = None
     sort_by: list[str] = field(default_factory=list)
+    _gained_doubles: frozenset[tuple[str, ...]] = field(default=frozenset(), repr=False, compare=False)
 
     @classmethod
     def from_definition(cls, table: Message) -> Self:
@@ -67,7 +68,15 @@ class Table:
             gains_columns=rules.get("gains_columns", False),
             retention=Retention.of_table(table),
             sort_by=[_text_of(key, schemas) for key in rules.get("sorting", {}).get("keys", [])],
+            _gained_doubles=_schema.added_doubles(schemas) if rules.get("gains_columns") else frozenset(),
         )
+
+    def conversion(self, fields: Message) -> Message:
+        """A `convert_rows` call. The schema in `fields` has ids of its own, by which the node is told the gained doubles."""
+        call = {"op": "convert_rows", "table": self.name} | fields
+        doubles = _schema.doubles_in(fields["schema"]) if self._gained_doubles else ()
+        gained = [number for path, number in doubles if path in self._gained_doubles]
+        return call | {"gained_ids": gained} if gained else call
 
     def call(self, op: str, tablet: int) -> Message:
         return {"op": op, "table": self.name, "table_id": self.id, "tablet": tablet}

@@ -35,6 +35,7 @@ class Settings:
     ca_file: str | None
     connect_timeout: float | None
     files: FileSource = "store"
+    cut_nanoseconds: bool = False
 
 
 def _closed() -> TidewaterError:

@@ -120,6 +120,7 @@ class Writer(Protocol):
 
     fitter: "Fitter"
     gains: bool
+    cuts_nanoseconds: bool
 
     def bring(self, columns: Message) -> "Fitter": ...
 
@@ -405,7 +406,8 @@ class Fitter:
             for part in divide(table):
                 parts.append(None if part is table else _frames.as_table(part, self.schema))
                 if parts[-1] is None:
-                    exact = _frames.with_nanoseconds_as_text(part)
+                    cuts = self._writer is not None and self._writer.cuts_nanoseconds
+                    exact = part if cuts else _frames.with_nanoseconds_as_text(part)
                     if exact is not part:
                         self._check_columns(part.column_names, [_first_value(column) for column in part.columns])
                     yield exact, range(start, start + part.num_rows)

@@ -73,6 +73,24 @@ def with_doubles(schema: pa.Schema) -> pa.Schema:
     return to_arrow(widened(from_arrow(schema)))
 
 
+def doubles_in(node: Any, path: tuple[str, ...] = ()) -> Iterator[tuple[tuple[str, ...], int]]:
+    """The path and the id of every double in a schema or a type, at any depth."""
+    if not isinstance(node, dict):
+        return
+    parts = [(field["name"], field["id"], field["type"]) for field in node.get("fields", [])]
+    parts += [(part, node[f"{part}-id"], node[part]) for part in ("element", "key", "value") if part in node]
+    for name, number, inner in parts:
+        yield from [((*path, name), number)] if inner == "double" else doubles_in(inner, (*path, name))
+
+
+def added_doubles(schemas: list[Message]) -> frozenset[tuple[str, ...]]:
+    """The paths of the doubles that a table was not created with."""
+    if len(schemas) == 1:
+        return frozenset()
+    last_chosen = max(_ids_in(schemas[0]))
+    return frozenset(path for path, number in doubles_in(schemas[-1]) if number > last_chosen)
+
+
 def with_column(schema: Message, path: str, column_type: pa.DataType | str) -> Message:
     changed = copy.deepcopy(schema)
     *parents, name = _parts_of(path)

@@ -12,8 +12,9 @@ class WriterColumns:
     """What one writer knows of its table's columns. Thread-safe."""
 
     def __init__(
-        self, table: Table, start: Callable[[Message], Callable[[], Message]], on_rejected: OnRejected | None
+        self, table: Table, start: Callable[[Message], Callable[[], Message]], on_rejected: OnRejected | None, cuts_nanoseconds: bool = False
     ) -> None:
+        self.cuts_nanoseconds = cuts_nanoseconds
         self._table = table
         self._start = start
         self._on_rejected = on_rejected
@@ -54,5 +55,7 @@ class WriterColumns:
         return definition
 
     def _fitter_of(self, table: Table, later_id: int | None) -> Fitter:
-        convert = {"op": "convert_rows", "table": table.name}
-        return Fitter(table.schema, lambda fields: self._start(convert | fields), self._on_rejected, self, later_id)
+        def convert(fields: Message) -> Callable[[], Message]:
+            return self._start(table.conversion(fields) | ({"cut_nanoseconds": True} if self.cuts_nanoseconds else {}))
+
+        return Fitter(table.schema, convert, self._on_rejected, self, later_id)

@@ -70,7 +70,7 @@ def start(session: Session, call: Message) -> Callable[[], Message]:
 
 
 def fitter_for(session: Session, table: Table, on_rejected: OnRejected | None) -> Fitter:
-    return WriterColumns(table, partial(start, session), on_rejected).fitter
+    return WriterColumns(table, partial(start, session), on_rejected, session.settings.cut_nanoseconds).fitter
 
 
 class PartWriter:

@@ -1,5 +1,7 @@
 package io.tidewater.client;
 
+import io.tidewater.api.rows.Rounding;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
@@ -19,7 +21,7 @@ import java.util.function.Supplier;
  * @param abandon ends the writer, once an append has failed after some of its rows were taken
  */
 record RowFeed(
-        Supplier<Schema> schema,
+        Supplier<TableDefinition> table, boolean cutsNanoseconds,
         Function<Schema, CompletableFuture<Schema>> bring,
         Function<RowBatch, CompletableFuture<Void>> writer,
         Runnable abandon,
@@ -37,8 +39,9 @@ record RowFeed(
     /** Holds one batch of the rows at a time, so there may be any number of them. */
     void append(Iterable<? extends Map<String, ?>> rows) {
         var source = new RowSource(rows);
-        var named = new NamedRows(
-                source.upcoming(), schema.get(), Rounding.USUAL, columns -> waiter.await(bring.apply(columns)));
+        TableDefinition known = table.get();
+Rounding rounding = known.rounding().cuttingNanoseconds(cutsNanoseconds);
+var named = new NamedRows(source.upcoming(), known.schema(), rounding, columns -> waiter.await(bring.apply(columns)));
         long index = 0;
         boolean inPart = false;
         try {

@@ -14,10 +14,10 @@ public final class StagedPart implements AutoCloseable {
     private final Waiter waiter;
     private final RowFeed feed;
 
-    StagedPart(PartWriter writer, Waiter waiter) {
+    StagedPart(PartWriter writer, boolean cutsNanoseconds, Waiter waiter) {
         this.writer = writer;
         this.waiter = waiter;
-        this.feed = new RowFeed(writer::schema, writer::bringColumns, writer::append, writer::abandon, waiter);
+        this.feed = new RowFeed(writer::table, cutsNanoseconds, writer::bringColumns, writer::append, writer::abandon, waiter);
     }
 
     public Schema schema() {

@@ -69,6 +69,7 @@ public final class Tidewater implements AutoCloseable {
     private final HttpTransport transport;
     private final AsyncTidewater async;
     private final Waiter waiter;
+    private final boolean cutsNanoseconds;
     private final OpenWriters writers;
     private final OwnReads reads = new OwnReads();
 
@@ -81,6 +82,7 @@ public final class Tidewater implements AutoCloseable {
                 ? new HttpTransport(options.withToken(settings.token))
                 : new HttpTransport(new TokenFile(settings.tokenFile, options));
         waiter = new Waiter(transport);
+        cutsNanoseconds = settings.cutsNanoseconds;
         Scheduler scheduler = transport.scheduler();
         Transport wrapped = settings.wrapper.apply(transport);
         var watched = new Transport() {
@@ -274,7 +276,8 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public TableWriter stream(String table, String name, StreamOptions options) {
-        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter);
+        StreamOptions chosen = cutsNanoseconds ? options.cutNanoseconds() : options;
+        return new TableWriter(await(async.streams().open(TableName.parse(table), name, chosen)), waiter);
     }
 
     public List<StreamState> listStreams(String table) {
@@ -288,7 +291,7 @@ public final class Tidewater implements AutoCloseable {
     /** Fences the name's earlier holders, and gives a transaction that has the last committed cursor. */
     public Transaction transaction(String table, String name) {
         TableName output = TableName.parse(table);
-        return new Transaction(await(async.transactions().open(output, name)), waiter, reads.watch(output));
+        return new Transaction(await(async.transactions().open(output, name)), cutsNanoseconds, waiter, reads.watch(output));
     }
 
     /** Fences the job's earlier copies, and checkpoints its inputs. A name without a namespace takes the first input's. */
@@ -316,7 +319,7 @@ public final class Tidewater implements AutoCloseable {
 
     /** Begins a part. Nobody sees its rows unless a transaction of the table commits it. */
     public StagedPart stage(String table) {
-        return new StagedPart(async.transactions().stage(describeTable(table)), waiter);
+        return new StagedPart(async.transactions().stage(describeTable(table)), cutsNanoseconds, waiter);
     }
 
     public List<TransactionState> listTransactions(String table) {
@@ -422,6 +425,7 @@ public final class Tidewater implements AutoCloseable {
         private RouterOptions routing =
                 RouterOptions.defaults().withAppendLinger(APPEND_LINGER).withConnectTimeout(CONNECT_TIMEOUT);
         private UnaryOperator<Transport> wrapper = UnaryOperator.identity();
+        private boolean cutsNanoseconds;
         private Supplier<FileSource> files = Variables.OF_PROCESS::files;
         private boolean abandonWriters;
 
@@ -459,6 +463,15 @@ public final class Tidewater implements AutoCloseable {
         /** Where scans get a table's files: from the store unless set, and from a node if the store is out of reach. */
         public Builder files(FileSource source) {
             files = () -> source;
+            return this;
+        }
+
+        /**
+         * Has times cut to the microseconds that a column holds. Otherwise a time with nanoseconds, as {@code Instant.now()} gives
+         * on Linux, is refused. A stream of the asynchronous client asks with {@link StreamOptions#cutNanoseconds}.
+         */
+        public Builder cutNanoseconds() {
+            cutsNanoseconds = true;
             return this;
         }
 

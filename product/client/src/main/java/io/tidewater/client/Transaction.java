@@ -28,11 +28,11 @@ public final class Transaction implements AutoCloseable {
     private final RowFeed feed;
     private final OwnReads.Watch reads;
 
-    Transaction(TransactionWriter writer, Waiter waiter, OwnReads.Watch reads) {
+    Transaction(TransactionWriter writer, boolean cutsNanoseconds, Waiter waiter, OwnReads.Watch reads) {
         this.reads = reads;
         this.writer = writer;
         this.waiter = waiter;
-        this.feed = new RowFeed(writer::schema, writer::bringColumns, writer::append, writer::abandon, waiter);
+        this.feed = new RowFeed(writer::table, cutsNanoseconds, writer::bringColumns, writer::append, writer::abandon, waiter);
     }
 
     public Schema schema() {

@@ -1,5 +1,7 @@
 package io.tidewater.formats;
 
+import java.util.Objects;
+import java.util.Set;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Rounding;
@@ -63,7 +65,8 @@ public final class RowConverter {
             rejected.add(new Reply.Converted.Rejected(bad.row(), message));
             return call.setAside();
         };
-        Rounding rounding = Rounding.USUAL;
+        Set<Integer> gained = Set.copyOf(Objects.requireNonNullElse(call.gainedIds(), List.of()));
+        var rounding = new Rounding(call.cutNanoseconds(), gained::contains);
         RowBatch fitted = call.tagged()
                 ? TaggedRows.decode(call.rows(), call.schema(), limit, rounding, rejections)
                 : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, call.declared(), rounding, rejections);

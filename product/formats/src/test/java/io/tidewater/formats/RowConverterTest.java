@@ -27,7 +27,7 @@ class RowConverterTest {
 
     static Reply.Converted convert(Schema schema, boolean tagged, boolean setAside, byte[] rows) {
         return RowConverter.convert(
-                new Call.ConvertRows(TableName.parse("a.b"), schema, tagged, setAside, false, rows, false, false));
+                new Call.ConvertRows(TableName.parse("a.b"), schema, tagged, setAside, false, rows, false, false, false, null));
     }
 
     @ParameterizedTest

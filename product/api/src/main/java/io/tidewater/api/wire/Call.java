@@ -666,6 +666,8 @@ public sealed interface Call<R extends Reply> {
      * @param unrounded if fitting rounds a number to a float, the reply has every float as a double, with its digits
      * @param findColumns if the rows have columns that the schema lacks, the reply has only those
      * @param declared the program itself gave Arrow, whose text is no number if that would lose its leading zeros
+     * @param cutNanoseconds a time is cut to microseconds instead of being refused
+     * @param gainedIds the schema's doubles that writers brought, which refuse to round
      */
     @JsonTypeName("convert_rows")
     record ConvertRows(
@@ -676,7 +678,9 @@ public sealed interface Call<R extends Reply> {
             boolean unrounded,
             byte[] rows,
             boolean findColumns,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean declared)
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean declared,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutNanoseconds,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> gainedIds)
             implements Call<Reply.Converted> {}
 
     /**

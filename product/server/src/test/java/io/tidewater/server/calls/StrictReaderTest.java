@@ -30,7 +30,7 @@ class StrictReaderTest {
         StrictReader reader = cbor ? StrictReader.CBOR : StrictReader.JSON;
         int tooMany = Limits.MAX_BYTES_BESIDE_ROWS + 1;
         var rows = new Call.ConvertRows(
-                TABLE, Schema.parse("id long"), false, false, false, new byte[tooMany], false, false);
+                TABLE, Schema.parse("id long"), false, false, false, new byte[tooMany], false, false, false, null);
         var text = new Call.DropTable(TABLE, "x".repeat(tooMany));
 
         assertThat(reader.readCall(wire.writeValueAsBytes(rows))).isInstanceOf(Call.ConvertRows.class);
