@@ -123,10 +123,10 @@ class Ways:
 
     def shell_commit(self, table: str) -> Send:
         handle = self.cluster.json("transaction", "open", table, "shell")["handle"]
-        return partial(self._pipe, ["transaction", "commit", table, "shell", "--handle", handle])
+        return partial(self._pipe, ["transaction", "commit", table, "shell", "--handle", handle, "--command", "cat"])
 
     def load(self, table: str) -> Send:
-        return partial(self._pipe, ["append", table])
+        return partial(self._pipe, ["append", table, "-"])
 
     def _post(self, path: str, row: dict | None = None) -> dict:
         url = f"{self.cluster.env['TIDEWATER_URL'].split(',')[0]}/v1/tables/{path}"
@@ -137,7 +137,7 @@ class Ways:
 
     def _pipe(self, words: list[str], row: dict) -> str:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
-        command = self.cluster.spawn(*words, "-", "--format", "csv", "--json", text=True, **pipes)
+        command = self.cluster.spawn(*words, "--format", "csv", "--json", text=True, **pipes)
         said = command.communicate(f"{','.join(row)}\n{','.join(map(str, row.values()))}\n")[1]
         return json.loads(said[said.index("{") :].splitlines()[0])["code"] if command.returncode else "ok"
 

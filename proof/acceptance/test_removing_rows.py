@@ -89,7 +89,10 @@ def test_drawn_changes_outlive_killed_nodes_and_a_restore(frail: FrailCluster) -
             in frail.run("delete", ORDERS, "--where", last, expect=1).stderr
         )
         handle = frail.json("transaction", "open", ORDERS, "shell")["handle"]
-        commit = [*f"transaction commit {ORDERS} shell - --format jsonl --handle {handle} --replace".split(), last]
+        commit = [
+            *f"transaction commit {ORDERS} shell --command cat --format jsonl --handle {handle} --replace".split(),
+            last,
+        ]
         row = json.dumps({"id": shop.next_id}).encode() + b"\n"
         assert b"Would replace 2 rows" in frail.run(*commit, "--dry-run", stdin=row).stdout
         frail.run(*commit, stdin=row, expect=1)

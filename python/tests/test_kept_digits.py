@@ -7,6 +7,7 @@ from uuid import uuid4
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from tidewater import Client, TidewaterError
@@ -15,16 +16,21 @@ NODES = 1
 FINE = pd.Timestamp("2026-03-04T10:00:00.123456789Z")
 
 
-def new_table(tw: Client, columns: dict[str, str]) -> str:
+def new_table(tw: Client, columns: dict[str, Any]) -> str:
     return tw.create_table(f"digits.t{uuid4().hex}", columns).name
 
 
 @pytest.mark.parametrize(
     "rows",
-    [[{"at": FINE}], [{"at": FINE.isoformat()}], [{"at": np.datetime64(FINE.value, "ns")}], pd.DataFrame({"at": [FINE]})],
+    [
+        [{"at": FINE}],
+        [{"at": FINE.isoformat()}],
+        [{"at": np.datetime64(FINE.value, "ns")}],
+        pd.DataFrame({"at": [FINE]}),
+    ],
 )
 def test_nanoseconds_are_cut_only_on_request(tw: Client, rows: Any) -> None:
-    name = new_table(tw, {"at": "timestamptz"})
+    name = new_table(tw, {"at": pa.timestamp("us", "UTC")})
     with tw.stream(name, "plain") as stream, pytest.raises(TidewaterError, match="cut_nanoseconds"):
         stream.append(rows)
 
@@ -45,7 +51,7 @@ def test_only_a_double_that_a_person_chose_rounds(tw: Client) -> None:
 
 @pytest.mark.parametrize("size", [2, 500])
 def test_an_unnamed_index_of_times_is_not_left_out(tw: Client, size: int) -> None:
-    name = new_table(tw, {"at": "timestamp", "n": "long"})
+    name = new_table(tw, {"at": "timestamp[us]", "n": "int64"})
     frame = pd.DataFrame({"n": range(size)}, pd.date_range("2027-01-01", periods=size))
     with tw.stream(name, "job") as stream:
         with pytest.raises(TidewaterError, match="index has no name"):

@@ -22,7 +22,7 @@ To stop a gained `double` from rounding, a reader must know that it was gained. 
 
 The chosen rule is too strict for a `double` that an admin adds to such a table. That costs a refusal, and turning `gain-columns` off lifts it.
 A tablet's owner does not know the rules, so the node that receives HTTP rows for a stream or a transaction decodes them once more, only if the table has a gained double.
-Spark's and Flink's decimals, and JSON on a raw WebSocket, do not pass this check.
+JSON or Arrow on a raw WebSocket does not pass this check.
 
 ## Nanoseconds
 

@@ -72,7 +72,7 @@ class Table:
         )
 
     def conversion(self, fields: Message) -> Message:
-        """A `convert_rows` call. The schema in `fields` has ids of its own, by which the node is told the gained doubles."""
+        """A `convert_rows` call. It names the gained doubles by the ids of the schema in `fields`."""
         call = {"op": "convert_rows", "table": self.name} | fields
         doubles = _schema.doubles_in(fields["schema"]) if self._gained_doubles else ()
         gained = [number for path, number in doubles if path in self._gained_doubles]

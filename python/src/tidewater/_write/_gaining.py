@@ -12,7 +12,11 @@ class WriterColumns:
     """What one writer knows of its table's columns. Thread-safe."""
 
     def __init__(
-        self, table: Table, start: Callable[[Message], Callable[[], Message]], on_rejected: OnRejected | None, cuts_nanoseconds: bool = False
+        self,
+        table: Table,
+        start: Callable[[Message], Callable[[], Message]],
+        on_rejected: OnRejected | None,
+        cuts_nanoseconds: bool = False,
     ) -> None:
         self.cuts_nanoseconds = cuts_nanoseconds
         self._table = table

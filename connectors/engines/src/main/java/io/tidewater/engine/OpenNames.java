@@ -16,6 +16,6 @@ public record OpenNames(String tableId, int schemaId) implements Serializable {
     }
 
     public FormerNames in(TableDefinition now) {
-        return new FormerNames(now.schemas().subList(keptIn(now).schemaId, now.schemaId() + 1));
+        return new FormerNames(now.schemas().subList(keptIn(now).schemaId, now.schemaId() + 1), now.rounding());
     }
 }

@@ -27,9 +27,10 @@ public final class TypedRows<H> implements Rows<H> {
     /** Where in a row or a struct one field's values are. */
     private record Source<H>(int position, Copier<H> copier) {}
 
-    private TypedRows(Holders<H> holders, List<Member<H>> columns, Schema schema) {
+    private TypedRows(Holders<H> holders, List<Member<H>> columns, FormerNames names) {
+        Schema schema = names.schema();
         this.holders = holders;
-        this.builder = RowBatch.builder(schema);
+        this.builder = RowBatch.builder(schema, names.rounding());
         this.sources = match(columns, schema.fields());
     }
 
@@ -38,7 +39,7 @@ public final class TypedRows<H> implements Rows<H> {
             var found = new NewColumns(names.schema());
             found.declare(Input.typeOf(renamed(columns, names.top(), names)));
             FormerNames latest = found.result().map(bring).orElse(names);
-            return new TypedRows<>(holders, renamed(columns, latest.top(), latest), latest.schema());
+            return new TypedRows<>(holders, renamed(columns, latest.top(), latest), latest);
         };
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.flink;
 
-import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.client.stream.FormerNames;
@@ -106,7 +105,7 @@ public final class TidewaterSink<T>
             this.toRow = toRow;
             names = first;
             rows = new NamedRows(
-                    List.of(), first.schema(), Rounding.USUAL.cuttingNanoseconds(cutsNanoseconds), columns -> {
+                    List.of(), first.schema(), first.rounding().cuttingNanoseconds(cutsNanoseconds), columns -> {
                         names = bring.apply(columns);
                         return names.schema();
                     });

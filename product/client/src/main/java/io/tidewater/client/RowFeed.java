@@ -1,11 +1,10 @@
 package io.tidewater.client;
 
-import io.tidewater.api.rows.Rounding;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.stream.NamedRows;
 import io.tidewater.client.stream.RowSource;
 import io.tidewater.client.transaction.PartWriter;
@@ -21,7 +20,8 @@ import java.util.function.Supplier;
  * @param abandon ends the writer, once an append has failed after some of its rows were taken
  */
 record RowFeed(
-        Supplier<TableDefinition> table, boolean cutsNanoseconds,
+        Supplier<TableDefinition> table,
+        boolean cutsNanoseconds,
         Function<Schema, CompletableFuture<Schema>> bring,
         Function<RowBatch, CompletableFuture<Void>> writer,
         Runnable abandon,
@@ -40,8 +40,9 @@ record RowFeed(
     void append(Iterable<? extends Map<String, ?>> rows) {
         var source = new RowSource(rows);
         TableDefinition known = table.get();
-Rounding rounding = known.rounding().cuttingNanoseconds(cutsNanoseconds);
-var named = new NamedRows(source.upcoming(), known.schema(), rounding, columns -> waiter.await(bring.apply(columns)));
+        Rounding rounding = known.rounding().cuttingNanoseconds(cutsNanoseconds);
+        var named = new NamedRows(
+                source.upcoming(), known.schema(), rounding, columns -> waiter.await(bring.apply(columns)));
         long index = 0;
         boolean inPart = false;
         try {

@@ -17,7 +17,8 @@ public final class StagedPart implements AutoCloseable {
     StagedPart(PartWriter writer, boolean cutsNanoseconds, Waiter waiter) {
         this.writer = writer;
         this.waiter = waiter;
-        this.feed = new RowFeed(writer::table, cutsNanoseconds, writer::bringColumns, writer::append, writer::abandon, waiter);
+        this.feed = new RowFeed(
+                writer::table, cutsNanoseconds, writer::bringColumns, writer::append, writer::abandon, waiter);
     }
 
     public Schema schema() {

@@ -291,7 +291,8 @@ public final class Tidewater implements AutoCloseable {
     /** Fences the name's earlier holders, and gives a transaction that has the last committed cursor. */
     public Transaction transaction(String table, String name) {
         TableName output = TableName.parse(table);
-        return new Transaction(await(async.transactions().open(output, name)), cutsNanoseconds, waiter, reads.watch(output));
+        return new Transaction(
+                await(async.transactions().open(output, name)), cutsNanoseconds, waiter, reads.watch(output));
     }
 
     /** Fences the job's earlier copies, and checkpoints its inputs. A name without a namespace takes the first input's. */

@@ -32,7 +32,8 @@ public final class Transaction implements AutoCloseable {
         this.reads = reads;
         this.writer = writer;
         this.waiter = waiter;
-        this.feed = new RowFeed(writer::table, cutsNanoseconds, writer::bringColumns, writer::append, writer::abandon, waiter);
+        this.feed = new RowFeed(
+                writer::table, cutsNanoseconds, writer::bringColumns, writer::append, writer::abandon, waiter);
     }
 
     public Schema schema() {

@@ -1,7 +1,5 @@
 package io.tidewater.formats;
 
-import java.util.Objects;
-import java.util.Set;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Rounding;
@@ -20,7 +18,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** Applies the value rules on behalf of a client that has no copy of them. */
 public final class RowConverter {

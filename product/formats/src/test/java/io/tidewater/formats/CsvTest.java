@@ -109,7 +109,7 @@ class CsvTest {
         byte[] file = ("Title\nv;w\n" + value + ";\n").getBytes(ISO_8859_1);
         var options = new CsvOptions(ISO_8859_1, 1, new Notation(DateOrder.DMY, DecimalMark.COMMA));
 
-        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), Inputs.withHeader(options), Reading.PLAIN))
+        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), options.assumingHeader(), Reading.PLAIN))
                 .hasToString("v string, w string");
         assertThatThrownBy(() -> read(file, Schema.parse("v " + type + ", w string"), options))
                 .hasMessageStartingWith("line 3, column \"v\"");
@@ -253,7 +253,7 @@ class CsvTest {
 
         CSV.inferSchema(
                 new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
-                Inputs.withHeader(CsvOptions.DEFAULTS),
+                CsvOptions.DEFAULTS.assumingHeader(),
                 Reading.PLAIN.withNotes(notes::add));
 
         assertThat(notes)

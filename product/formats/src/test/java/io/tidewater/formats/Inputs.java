@@ -59,12 +59,7 @@ final class Inputs {
     static Schema inferAsTold(FileFormat format, String text) throws IOException {
         var reading = new Reading(Defaults.NONE, null, null, new FrameIndex.Dropped(), Rounding.USUAL, _ -> {});
         return format.inferSchema(
-                new ByteArrayInputStream(text.getBytes(UTF_8)), withHeader(CsvOptions.DEFAULTS), reading);
-    }
-
-    static CsvOptions withHeader(CsvOptions csv) {
-        return new CsvOptions(
-                csv.encoding(), csv.skipLines(), true, null, csv.notation(), null, null, csv.emptyRows(), csv.origin());
+                new ByteArrayInputStream(text.getBytes(UTF_8)), CsvOptions.DEFAULTS.assumingHeader(), reading);
     }
 
     static byte[] arrowFixture(String name) throws IOException {

@@ -26,8 +26,8 @@ class RowConverterTest {
     private static final Schema IDS = Schema.parse("id long not null");
 
     static Reply.Converted convert(Schema schema, boolean tagged, boolean setAside, byte[] rows) {
-        return RowConverter.convert(
-                new Call.ConvertRows(TableName.parse("a.b"), schema, tagged, setAside, false, rows, false, false, false, null));
+        return RowConverter.convert(new Call.ConvertRows(
+                TableName.parse("a.b"), schema, tagged, setAside, false, rows, false, false, false, null));
     }
 
     @ParameterizedTest

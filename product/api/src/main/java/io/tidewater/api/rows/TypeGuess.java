@@ -81,6 +81,7 @@ public final class TypeGuess {
      * Takes in the characters {@code from} up to {@code to} if they spell a short number, or an ISO date or time, and says whether
      * they did. Most values of most files do, so this makes no object. {@link #see} gives the same result, and takes all the rest.
      */
+    @SuppressWarnings("ReferenceEquality") // The sets are constants.
     public boolean seePlain(char[] text, int from, int to) {
         Set<Kind> kinds = kindsOfPlain(text, from, to);
         if (kinds != null && kinds != lastPlain) {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -157,7 +158,8 @@ public final class Values {
 
     private static void appendTime(ColumnBuilder column, Instant time, Object shown) {
         long micros = Times.micros(time);
-        if (time.getNano() % 1_000 != 0 && !column.rounding().cutsNanoseconds()) {
+        if (time.get(ChronoField.NANO_OF_SECOND) % 1_000 != 0
+                && !column.rounding().cutsNanoseconds()) {
             throw Times.tooFine(Lexer.show(shown.toString()));
         }
         column.appendLong(micros);

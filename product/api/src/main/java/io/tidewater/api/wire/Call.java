@@ -679,8 +679,10 @@ public sealed interface Call<R extends Reply> {
             byte[] rows,
             boolean findColumns,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean declared,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutNanoseconds,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> gainedIds)
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutNanoseconds,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Integer> gainedIds)
             implements Call<Reply.Converted> {}
 
     /**

@@ -128,7 +128,7 @@ public final class Input {
         }
         Schema schema;
         try {
-            schema = ownSchema();
+            schema = ownSchema(csv.assumingHeader());
         } catch (TidewaterException namesNoColumns) {
             // Any schema will do: a row is then either read or refused.
             schema = Schema.parse("any string");
@@ -163,7 +163,7 @@ public final class Input {
 
     public Schema inferSchema() throws IOException {
         refuseSeries(_ -> false);
-        return folders.addTo(ownSchema());
+        return folders.addTo(ownSchema(csv));
     }
 
     private void refuseSeries(Predicate<String> isColumn) throws IOException {
@@ -196,10 +196,10 @@ public final class Input {
         }
     }
 
-    private Schema ownSchema() throws IOException {
+    private Schema ownSchema(CsvOptions options) throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = plain(open())) {
-                return streamed.get().inferSchema(in, csv.ofWholeInput(), reading);
+                return streamed.get().inferSchema(in, options.ofWholeInput(), reading);
             }
         }
         try (LocalParquetFile parquet = openParquet(true)) {

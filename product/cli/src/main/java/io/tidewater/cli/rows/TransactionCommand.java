@@ -165,7 +165,7 @@ public final class TransactionCommand implements Group {
             if (noRows != (files.isEmpty() && parts.isEmpty() && !inputs.hasCommand())) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST,
-                        "give either rows (files, --command or --part) or --no-rows to store only the cursor");
+                        "give either rows (files, - for standard input, --command or --part) or --no-rows to store only the cursor");
             }
             var writer = WriterHandle.parse(handle);
             var next = CommitHandle.parse(writer.right());

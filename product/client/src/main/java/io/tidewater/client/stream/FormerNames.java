@@ -2,6 +2,7 @@ package io.tidewater.client.stream;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnNames;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
@@ -40,6 +41,7 @@ public final class FormerNames {
     }
 
     private final Schema schema;
+    private final Rounding rounding;
     private final Field top;
 
     /** By exact name too, since names that differ only by blanks can stand side by side. The first takes any other spelling. */
@@ -50,6 +52,12 @@ public final class FormerNames {
 
     /** The schemas whose names count, oldest first. */
     public FormerNames(List<Schema> schemas) {
+        this(schemas, Rounding.USUAL);
+    }
+
+    /** The same for a connector that builds its rows by the table's {@link #rounding}. */
+    public FormerNames(List<Schema> schemas, Rounding rounding) {
+        this.rounding = rounding;
         schema = schemas.get(schemas.size() - 1);
         top = topOf(schema);
         for (int id = 0; id < schemas.size(); id++) {
@@ -82,6 +90,10 @@ public final class FormerNames {
     }
 
     /** The newest. */
+    public Rounding rounding() {
+        return rounding;
+    }
+
     public Schema schema() {
         return schema;
     }

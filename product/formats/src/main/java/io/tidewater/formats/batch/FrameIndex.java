@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
  * just like row numbers.
  */
 public sealed interface FrameIndex {
-    /** @param tableMayGainIt whether the table has room for a column that the frame does not name */
+    /**
+     * The user has not said.
+     *
+     * @param tableMayGainIt whether the table has room for a column that the frame does not name
+     */
     record Unsaid(boolean tableMayGainIt) implements FrameIndex {}
 
     record Dropped() implements FrameIndex {}

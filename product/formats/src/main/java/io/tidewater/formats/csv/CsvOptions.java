@@ -54,6 +54,8 @@ public record CsvOptions(
     }
 
     /**
+     * What the name or the kind of an input says about it.
+     *
      * @param namedSeparator the separator that the file's name or media type stands for, if any
      * @param namedBySpark whether the file's name is one that Spark gives, which by default escapes with backslashes
      * @param unendedLine null if the input is known to be whole. Otherwise it hears of a last line that has no line break,
@@ -107,6 +109,12 @@ public record CsvOptions(
     public CsvOptions ofWholeInput() {
         var whole = new Origin(origin.namedSeparator, origin.namedBySpark, null);
         return new CsvOptions(encoding, skipLines, header, separator, notation, quoting, nullText, emptyRows, whole);
+    }
+
+    /** The same, but the first line is a header unless the user has said that it is none. */
+    public CsvOptions assumingHeader() {
+        return new CsvOptions(
+                encoding, skipLines, !lacksHeader(), separator, notation, quoting, nullText, emptyRows, origin);
     }
 
     boolean lacksHeader() {

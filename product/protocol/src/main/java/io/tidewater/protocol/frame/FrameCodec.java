@@ -173,7 +173,9 @@ public final class FrameCodec {
                             call.unrounded(),
                             rows,
                             call.findColumns(),
-                            call.declared(), call.cutNanoseconds(), call.gainedIds()));
+                            call.declared(),
+                            call.cutNanoseconds(),
+                            call.gainedIds()));
         }
         return new Frame.Invalid(
                 request.id(),
