@@ -121,6 +121,8 @@ class StoredNamesTest {
         return Map.of(
                         boolean.class,
                         "bool",
+                        Boolean.class,
+                        "bool",
                         String.class,
                         "text",
                         TableName.class,
