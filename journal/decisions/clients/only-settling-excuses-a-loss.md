@@ -26,7 +26,7 @@ die, a `gather` whose errors are ignored, and one of two workers' errors being d
   `_exit` inside the handler would have skipped the handlers that were registered before it.
 
 **Cost.** A job that catches a stream's error and exits with 0 must add one call. A Java shutdown hook can no longer catch the failure of its own append.
-The clients lost about 650 lines.
+The clients lost about 560 lines.
 
 **What remains.** After `Runtime.halt`, or an `_exit` that Python could not wrap, no code of the client runs. That is an assumption in the guarantees.
 
@@ -34,4 +34,4 @@ The clients lost about 650 lines.
 optimization off, and a compiler directive for its own classes would leave Netty, the JDK and the code that builds the rows exposed. The manual already demanded the flags.
 
 **Tests.** `UnsettledLossesTest` and `test_unsettled_losses.py` run all their cases in one process each, with a stream for each case.
-They replace about 200 cases that each tested one guess.
+They replace the many cases that each tested one guess.
