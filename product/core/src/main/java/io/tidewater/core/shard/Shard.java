@@ -35,11 +35,11 @@ import io.tidewater.core.shard.calls.Lookup;
 import io.tidewater.core.shard.calls.NamespaceCalls;
 import io.tidewater.core.shard.calls.Posts;
 import io.tidewater.core.shard.calls.Replacer;
+import io.tidewater.core.shard.calls.Seals;
 import io.tidewater.core.shard.calls.StatsCalls;
 import io.tidewater.core.shard.calls.StreamCalls;
 import io.tidewater.core.shard.calls.TableCalls;
 import io.tidewater.core.shard.calls.TransactionCalls;
-import io.tidewater.core.shard.calls.WholeSeals;
 import io.tidewater.core.shard.calls.WriterAdoption;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.definition.DefinitionPropagator;
@@ -61,8 +61,8 @@ import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.merge.Stager;
 import io.tidewater.core.shard.pack.Packer;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.OwnCheckpoints;
-import io.tidewater.core.shard.publish.PublishWaiters;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.publish.SchemaRewrites;
 import io.tidewater.core.shard.state.ShardState;
@@ -109,7 +109,7 @@ public final class Shard {
     private final StatsCalls stats;
     private final NamespaceCalls namespaces;
     private final Throttles throttles;
-    private final WholeSeals wholeSeals;
+    private final Seals seals;
     private final SchemaRewrites schemaRewrites;
     private final TransactionCalls transactions;
     private final JobCalls jobs;
@@ -138,13 +138,12 @@ public final class Shard {
         context.log().beforeEachWrite(node.fetchCalls());
         new StateQuota(context, leases.state()).start();
 
-        var waiters = new PublishWaiters(context.log());
-        var publisher = new Publisher(context, waiters);
+        var demands = new Demands(context);
+        var publisher = new Publisher(context, demands);
         schemaRewrites = publisher.schemaRewrites();
-        wholeSeals = new WholeSeals(context, publisher);
-        merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
+        merger = new Merger(context, leases.workers(), leases.packs(), demands, publisher.merges());
         var maintainer = new Maintainer(context, leases.workers(), publisher);
-        var ownCheckpoints = new OwnCheckpoints(context, waiters);
+        var ownCheckpoints = new OwnCheckpoints(context, demands);
         new Expirer(context, maintainer, ownCheckpoints).start();
         mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher);
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
@@ -174,7 +173,7 @@ public final class Shard {
         reinstaller = new Reinstaller(context);
         gainer = new ColumnGainer(context, lookup, views, publisher);
         twins = new CaseTwins(context);
-        tables = new TableCalls(context, lookup, propagator, tombstones, views, publisher, waiters, reinstaller, twins);
+        tables = new TableCalls(context, lookup, propagator, tombstones, views, publisher, demands, reinstaller, twins);
         var parts = new PartCollector(context);
         parts.start();
         transactions = new TransactionCalls(
@@ -182,12 +181,12 @@ public final class Shard {
                 lookup,
                 merger,
                 publisher,
-                waiters,
+                demands,
                 new Replacer(context, publisher, ownCheckpoints, maintainer));
         jobs = new JobCalls(context, lookup, transactions);
         jobs.start();
-        jobOutputs = new JobOutputCalls(context, lookup, publisher, waiters);
-        deletes = new DeleteCalls(context, lookup, merger, publisher, waiters, maintainer);
+        jobOutputs = new JobOutputCalls(context, lookup, publisher, demands);
+        deletes = new DeleteCalls(context, lookup, merger, publisher, demands, maintainer);
         var schemas = new SchemaFeed(context.state(), leases.schemas());
         context.log().onApplied(schemas::forgetDropped);
         streams = new StreamCalls(context, lookup, schemas);
@@ -196,7 +195,8 @@ public final class Shard {
         var store = new AppendStore(context, leases, posts, new Stager(context, leases, parts::watch), mergeTrigger);
         appends = new AppendCalls(context, lookup, leases, schemas, admission, store, load);
         var waits = new CheckpointWaits(node.env().loop());
-        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, scrubber, waits);
+        seals = new Seals(context, lookup, views, merger, publisher, demands, waits);
+        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, demands, scrubber, waits);
         stats = new StatsCalls(context, lookup, waits);
         namespaces = new NamespaceCalls(context);
         namespaces.start();
@@ -304,7 +304,7 @@ public final class Shard {
             case Call.BeginDelete call -> deletes.begin(call);
             case Call.CutTablet call -> deletes.cut(call);
             case Call.DeleteRows call -> deletes.delete(call, request.reply());
-            case Call.Seal call -> wholeSeals.extend(call, checkpoints.seal(call));
+            case Call.Seal call -> seals.seal(call);
             case Call.Compact call -> checkpoints.compact(call);
             case Call.Watch call -> checkpoints.watch(call, request.reply());
             case Call.Offer call -> checkpoints.offer(call);

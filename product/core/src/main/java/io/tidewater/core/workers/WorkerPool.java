@@ -182,7 +182,10 @@ public final class WorkerPool implements Workers {
     private final MemoryPool allDecoding;
     private final DecodingMemory heldUp;
     private final DecodingMemory packing;
+
+    /** The queued jobs that a checkpoint waited for when they were queued. It is only counted, to tell a burst. */
     private final Set<Job> triggered = new HashSet<>();
+
     private final Set<Running> running = new HashSet<>();
     private int workers;
     private int committing;

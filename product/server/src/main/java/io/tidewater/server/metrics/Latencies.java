@@ -61,7 +61,7 @@ public final class Latencies {
             });
         } else if (call instanceof Call.Seal seal && seal.tablet() == 0 && seal.trigger()) {
             reply.thenAccept(answer -> {
-                if (answer instanceof Reply.Sealed sealed && sealed.tablets() == 1) {
+                if (answer instanceof Reply.Sealed sealed && (sealed.tablets() == 1 || sealed.generations() != null)) {
                     recordSeal(sealed, beganNanos);
                 }
             });
@@ -87,9 +87,10 @@ public final class Latencies {
         return recentCheckpointMillis.getIntervalHistogram();
     }
 
-    /** The seal of a table's only tablet waits briefly for the receipt, so most checkpoints send no watch. */
+    /** A seal that gives the whole ticket waits briefly for the receipt, so most checkpoints send no watch. */
     private void recordSeal(Reply.Sealed sealed, long beganNanos) {
-        var awaited = new Awaited(sealed.tableId(), List.of(sealed.generation()));
+        var awaited = new Awaited(
+                sealed.tableId(), Objects.requireNonNullElse(sealed.generations(), List.of(sealed.generation())));
         Receipt receipt = sealed.receipt();
         if (receipt != null && Receipt.reaches(receipt.published(), awaited.generations())) {
             recordWait(awaited, beganNanos, true);

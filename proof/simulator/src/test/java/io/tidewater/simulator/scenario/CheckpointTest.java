@@ -45,6 +45,13 @@ class CheckpointTest {
                 .allMatch(tablet -> tablet.generations().openBytes() > 0);
     }
 
+    /** A quick checkpoint gets its receipt with its seal. This one's passes take long enough for its client to send watches. */
+    void slowDownPasses() {
+        var uploads = story.hold(uploading(ToyLake.DATA_SUFFIX));
+        story.pass(2);
+        uploads.lift();
+    }
+
     static Stream<Named<Function<Receipt, List<Reply>>>> falseReplies() {
         return Stream.of(
                 Named.of("empty", _ -> List.of()),
@@ -81,6 +88,7 @@ class CheckpointTest {
                                 .toList());
 
         var checkpoint = story.client.checkpoint(ORDERS);
+        slowDownPasses();
         story.pass(30);
 
         assertThat(forged.hits()).isPositive();
@@ -138,6 +146,19 @@ class CheckpointTest {
     }
 
     @Test
+    void aTabletKeepsItsMergeUntilTheHomeHasPublishedIt() {
+        writeTenRows();
+        var version = story.hold(uploading(ToyLake.METADATA_SUFFIX));
+        var checkpoint = story.client.checkpoint(ORDERS);
+        story.untilHit(version);
+        story.pass(3);
+
+        assertThat(story.tablet(1).generations().merges()).hasSize(1);
+        version.lift();
+        story.await(checkpoint);
+    }
+
+    @Test
     void checkpointFinishesOnItsFirstTicketThoughEachOwnerDiesBeforeCommitting() {
         writeTenRows();
         var commits = story.hold(story.logging(LogRecord.Published.class));
@@ -178,6 +199,7 @@ class CheckpointTest {
         });
 
         var abandoned = doomed.checkpoint(ORDERS);
+        slowDownPasses();
         story.until(doomed.host()::dead);
         story.pass(180);
 

@@ -9,6 +9,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -43,6 +44,14 @@ class WholeSealTest {
         assertThat(story.count(Count.SEALS)).isEqualTo(TABLETS);
         assertThat(story.count(Count.PUBLISHES)).isEqualTo(versions + 1);
         assertThat(story.rowsInBase()).isEqualTo(2 * TABLETS);
+    }
+
+    @Test
+    void aQuickCheckpointNeedsNoSecondCall() {
+        var sealed = (Reply.Sealed) story.await(story.ask(story.owner(), new Call.Seal(ORDERS, null, 0, true, true)));
+
+        assertThat(sealed.generations()).containsExactly(1L, 1L, 1L);
+        assertThat(Objects.requireNonNull(sealed.receipt()).published()).containsExactly(1L, 1L, 1L);
     }
 
     @Test

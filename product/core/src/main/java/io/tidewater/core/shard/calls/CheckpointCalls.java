@@ -1,6 +1,5 @@
 package io.tidewater.core.shard.calls;
 
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -8,16 +7,13 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Reply.Progress;
-import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
-import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.shard.context.Replies;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.maintenance.Scrubber;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.merge.StoredOffers;
-import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
@@ -28,17 +24,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
+/** The steps of a checkpoint that follow its {@linkplain Seals seal}, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
 public final class CheckpointCalls {
-    /** Enough for a pass in a burst. No more, since a job whose node fails meanwhile has no ticket, and must seal again. */
-    private static final Duration RECEIPT_WAIT = Duration.ofSeconds(1);
 
     private final ShardContext context;
     private final Lookup lookup;
     private final Views views;
     private final Merger merger;
     private final Publisher publisher;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final Scrubber scrubber;
     private final CheckpointWaits waits;
 
@@ -48,7 +42,7 @@ public final class CheckpointCalls {
             Views views,
             Merger merger,
             Publisher publisher,
-            PublishWaiters waiters,
+            Demands demands,
             Scrubber scrubber,
             CheckpointWaits waits) {
         this.context = context;
@@ -56,61 +50,9 @@ public final class CheckpointCalls {
         this.views = views;
         this.merger = merger;
         this.publisher = publisher;
-        this.waiters = waiters;
+        this.demands = demands;
         this.scrubber = scrubber;
         this.waits = waits;
-    }
-
-    /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
-    public CompletableFuture<Reply> seal(Call.Seal call) {
-        context.counters().increment(Counters.Count.SEALS);
-        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        CompletableFuture<Outcome> logged = context.log().sealFirst(ref, () -> {
-            Tablet known = context.state().find(ref);
-            if (call.trigger() && known != null) {
-                merger.triggerAheadOfSeal(known);
-            }
-        });
-        return logged.thenCompose(outcome -> {
-            if (!(outcome instanceof Outcome.Sealed sealed)) {
-                return Futures.completed(Replies.of(outcome));
-            }
-            return lookup.expected(
-                            new TabletRef(call.table(), sealed.tableId(), call.tablet()), tablet -> !tablet.hasIntent())
-                    .thenCompose(tablet -> {
-                        if (!call.trigger()) {
-                            return Futures.completed(replyTo(sealed, tablet));
-                        }
-                        merger.trigger(tablet);
-                        return sealed.tablets() == 1
-                                ? onceMerged(sealed, tablet)
-                                : Futures.completed(replyTo(sealed, tablet));
-                    });
-        });
-    }
-
-    /**
-     * Holds a seal's reply briefly, so that its receipt covers it. That spares the job a watch, and the log the write that
-     * would prove the watch (rule R6). Whatever else happens, the ticket is given as it stood when the seal was logged.
-     */
-    private CompletableFuture<Reply> onceMerged(Outcome.Sealed sealed, Tablet tablet) {
-        Reply ticket = replyTo(sealed, tablet);
-        List<Long> generations = List.of(sealed.generation());
-        CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
-        waits.watching(tablet, () -> isPublished(tablet, generations), woken);
-        return context.env()
-                .loop()
-                .cancelAfter(RECEIPT_WAIT, woken)
-                .handle((_, failure) -> failure == null && !tablet.isDropped() ? replyTo(sealed, tablet) : ticket);
-    }
-
-    private Reply replyTo(Outcome.Sealed sealed, Tablet tablet) {
-        return new Reply.Sealed(
-                sealed.tableId(),
-                sealed.tablets(),
-                tablet.numbering().shown(sealed.generation()),
-                tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
-                tablet.isHome() ? context.state().origin() : null);
     }
 
     public CompletableFuture<Reply> compact(Call.Compact call) {
@@ -125,7 +67,11 @@ public final class CheckpointCalls {
         });
     }
 
-    /** @param abandoned completes, on any thread, if the caller goes away */
+    /**
+     * Asks for a ticket's generations again, and waits a while for them to be published.
+     *
+     * @param abandoned completes, on any thread, if the caller goes away
+     */
     public CompletableFuture<Reply> watch(Call.Watch call, CompletableFuture<?> abandoned) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         long proof = context.log().nextUnsent();
@@ -159,8 +105,8 @@ public final class CheckpointCalls {
                     if (own > tablet.generations().mergedThrough()) {
                         merger.trigger(tablet);
                     }
-                    publisher.want(tablet, own);
-                    CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
+                    publisher.merges().want(tablet, own);
+                    CompletableFuture<Void> woken = demands.until(tablet, () -> isPublished(tablet, generations));
                     waits.watching(tablet, () -> isPublished(tablet, generations), woken);
                     Scheduler.Timer expiry = context.env()
                             .loop()
@@ -189,8 +135,8 @@ public final class CheckpointCalls {
     public CompletableFuture<Reply> offer(Call.Offer call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         return lookup.expected(ref, _ -> true)
-                .thenCompose(
-                        home -> StoredOffers.fetch(context, call).thenCompose(merges -> publisher.offer(home, merges)))
+                .thenCompose(home -> StoredOffers.fetch(context, call)
+                        .thenCompose(merges -> publisher.merges().offer(home, merges)))
                 .thenApply(_ -> {
                     lookup.existing(ref);
                     return new Reply.Done();
@@ -239,8 +185,6 @@ public final class CheckpointCalls {
     }
 
     private boolean isPublished(Tablet tablet, List<Long> generations) {
-        return tablet.isHome()
-                ? Receipt.reaches(tablet.home().published(), generations) && !publisher.holdsBack(tablet)
-                : tablet.generations().retiredThrough() >= generations.get(tablet.index());
+        return publisher.readers().covers(tablet, generations);
     }
 }

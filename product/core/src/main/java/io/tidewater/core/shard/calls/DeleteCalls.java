@@ -21,7 +21,7 @@ import io.tidewater.core.shard.deletion.TrashCollector;
 import io.tidewater.core.shard.maintenance.Maintainer;
 import io.tidewater.core.shard.maintenance.RemovalJob;
 import io.tidewater.core.shard.merge.Merger;
-import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
@@ -52,7 +52,7 @@ public final class DeleteCalls {
     private final Lookup lookup;
     private final Merger merger;
     private final Publisher publisher;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final Maintainer maintainer;
     private final Set<Call.CutTablet> placing = new HashSet<>();
 
@@ -64,13 +64,13 @@ public final class DeleteCalls {
             Lookup lookup,
             Merger merger,
             Publisher publisher,
-            PublishWaiters waiters,
+            Demands demands,
             Maintainer maintainer) {
         this.context = context;
         this.lookup = lookup;
         this.merger = merger;
         this.publisher = publisher;
-        this.waiters = waiters;
+        this.demands = demands;
         this.maintainer = maintainer;
         for (Tablet tablet : context.state().tablets()) {
             tablet.cuts().entries().forEach(cut -> place(tablet, cut));
@@ -86,7 +86,7 @@ public final class DeleteCalls {
             SavedCut cut = cutOf(home, call.id());
             place(home, cut);
             return parse(call.where(), table.schema())
-                    .thenCompose(_ -> waiters.until(
+                    .thenCompose(_ -> demands.until(
                             home,
                             () -> home.cuts()
                                     .named(cut.id())
@@ -140,8 +140,8 @@ public final class DeleteCalls {
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         placing.remove(call);
-                        publisher.publishIfDue(home);
-                        waiters.changed(home);
+                        publisher.merges().publishIfDue(home);
+                        demands.changed(home);
                     } else {
                         context.failures().report("beginning a delete from " + call.table(), failure);
                         context.chores().retry(failures, () -> place(home, call, failures + 1));
@@ -237,7 +237,7 @@ public final class DeleteCalls {
             require(home, call);
             merger.trigger(home);
             this.ended = parse(call.where(), home.definition().schemas().get(call.schemaId()))
-                    .thenCompose(filter -> waiters.until(
+                    .thenCompose(filter -> demands.until(
                                     home,
                                     () -> find(home, call)
                                             .map(SavedCut::isPublished)

@@ -14,7 +14,7 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.Replies;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.Tablet;
@@ -25,11 +25,11 @@ public final class JobOutputCalls {
     private final ShardContext context;
     private final Lookup lookup;
     private final Publisher publisher;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final CallsUnderWay underWay = new CallsUnderWay();
 
-    public JobOutputCalls(ShardContext context, Lookup lookup, Publisher publisher, PublishWaiters waiters) {
-        this.waiters = waiters;
+    public JobOutputCalls(ShardContext context, Lookup lookup, Publisher publisher, Demands demands) {
+        this.demands = demands;
         this.context = context;
         this.lookup = lookup;
         this.publisher = publisher;
@@ -77,7 +77,7 @@ public final class JobOutputCalls {
                 JobRecords.reservedFor(call.token(), home),
                 null);
         // A version that somebody waits for is logged at once, and the job's outputs are apart until then.
-        CompletableFuture<Void> waiting = waiters.until(home, () -> isStored(call, home));
+        CompletableFuture<Void> waiting = demands.until(home, () -> isStored(call, home));
         return publisher
                 .publish(home, commit, null, () -> {})
                 .whenComplete((_, _) -> waiting.cancel(false))

@@ -14,7 +14,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.Replies;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.merge.Merger;
-import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.CommitAttempt;
 import io.tidewater.core.shard.state.Generations;
@@ -31,7 +31,7 @@ public final class TransactionCalls {
     private final Lookup lookup;
     private final Merger merger;
     private final Publisher publisher;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final Replacer replacer;
     private final CallsUnderWay underWay = new CallsUnderWay();
 
@@ -40,14 +40,14 @@ public final class TransactionCalls {
             Lookup lookup,
             Merger merger,
             Publisher publisher,
-            PublishWaiters waiters,
+            Demands demands,
             Replacer replacer) {
         this.replacer = replacer;
         this.context = context;
         this.lookup = lookup;
         this.merger = merger;
         this.publisher = publisher;
-        this.waiters = waiters;
+        this.demands = demands;
     }
 
     /** Telling a caller whom to replace takes no write: if that is out of date, its next try finds out. */
@@ -152,7 +152,7 @@ public final class TransactionCalls {
         return sealed.thenCompose(_ -> {
             long through = rows.sealedThrough();
             merger.trigger(home);
-            return waiters.until(home, () -> rows.retiredThrough() >= through);
+            return demands.until(home, () -> rows.retiredThrough() >= through);
         });
     }
 }

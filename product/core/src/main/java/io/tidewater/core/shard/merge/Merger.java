@@ -8,9 +8,8 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.publish.PublishWaiters;
-import io.tidewater.core.shard.publish.Publisher;
-import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.publish.Demands;
+import io.tidewater.core.shard.publish.MergePublisher;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.time.Duration;
@@ -59,16 +58,18 @@ public final class Merger {
     private final ShardContext context;
     private final Workers pool;
     private final PackReads reader;
-    private final Publisher publisher;
+    private final Demands demands;
+    private final MergePublisher publisher;
     private final Offerer offerer;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
 
-    public Merger(ShardContext context, Workers pool, PackReads reader, PublishWaiters waiters, Publisher publisher) {
+    public Merger(ShardContext context, Workers pool, PackReads reader, Demands demands, MergePublisher publisher) {
         this.context = context;
         this.pool = pool;
         this.reader = reader;
+        this.demands = demands;
         this.publisher = publisher;
-        this.offerer = new Offerer(context, waiters, publisher);
+        this.offerer = new Offerer(context, demands);
         context.log().onClose(() -> works.values().forEach(pool::remove));
         context.state().tablets().forEach(this::passOnMerges);
     }
@@ -76,7 +77,7 @@ public final class Merger {
     /** Queues the tablet's sealed generations for a checkpoint, which makes them due now. A repeat adds nothing. */
     public void trigger(Tablet tablet) {
         context.counters().increment(Counters.Count.TRIGGERS);
-        queue(tablet, tablet.generations().sealedThrough(), Duration.ZERO);
+        demand(tablet, tablet.generations().sealedThrough());
     }
 
     /**
@@ -84,15 +85,15 @@ public final class Merger {
      * and its merge will follow the seal in the log, so the pass need not wait for that write.
      */
     public void triggerAheadOfSeal(Tablet tablet) {
-        publisher.checkpointBegins(tablet);
+        demands.begin(tablet);
         if (tablet.generations().openBytes() > 0) {
-            queue(tablet, tablet.generations().open(), Duration.ZERO);
+            demand(tablet, tablet.generations().open());
         }
     }
 
     /** Queues the tablet's sealed generations as background work. */
     void queue(Tablet tablet) {
-        queue(tablet, 0, slackOf(tablet));
+        start(tablet, slackOf(tablet));
     }
 
     /**
@@ -116,9 +117,9 @@ public final class Merger {
     }
 
     /** A large pass takes longer to encode and to store, so to end with a burst's small ones it must start before them. */
-    private Due latestStart(Tablet tablet) {
+    private Due latestStart(Tablet tablet, Due deadline) {
         long millis = Math.min(LONGEST_HEAD_START_MILLIS, tablet.generations().unmergedBytes() / BYTES_A_MILLISECOND);
-        return context.dueNow(tablet.ref().table()).plus(Duration.ofMillis(-millis));
+        return deadline.plus(Duration.ofMillis(-millis));
     }
 
     /** How far the tablet has come with the generations through this one, given that they are not all published. */
@@ -152,26 +153,30 @@ public final class Merger {
                 .toList();
     }
 
-    private boolean isPassable(Tablet tablet, long triggeredThrough) {
-        return (tablet.generations().hasSealed()
-                        || triggeredThrough > tablet.generations().mergedThrough())
+    private boolean isPassable(Tablet tablet) {
+        return (tablet.generations().hasSealed() || demands.needsMerge(tablet))
                 && !tablet.isDropped()
                 && context.log().isOpen();
     }
 
-    private void queue(Tablet tablet, long triggeredThrough, Duration slack) {
-        publisher.want(tablet, triggeredThrough);
-        if (!isPassable(tablet, triggeredThrough)) {
-            return;
-        }
+    private void demand(Tablet tablet, long generation) {
+        boolean wasBackground = !demands.needsMerge(tablet);
+        boolean more = publisher.want(tablet, generation);
         Work work = works.get(tablet);
         if (work == null) {
-            work = new Work(tablet, latestStart(tablet).plus(slack));
+            start(tablet, Duration.ZERO);
+        } else if (more && isPassable(tablet)) {
+            work.hurry(wasBackground);
+        }
+    }
+
+    private void start(Tablet tablet, Duration slack) {
+        if (!works.containsKey(tablet) && isPassable(tablet)) {
+            var work = new Work(
+                    tablet,
+                    latestStart(tablet, context.dueNow(tablet.ref().table())).plus(slack));
             works.put(tablet, work);
-            work.triggeredThrough = triggeredThrough;
             work.enqueue();
-        } else if (triggeredThrough > work.triggeredThrough) {
-            work.trigger(triggeredThrough);
         }
     }
 
@@ -190,7 +195,7 @@ public final class Merger {
     private final class Work implements Workers.Job {
         final Tablet tablet;
         Stage stage = new Queued();
-        long triggeredThrough;
+
         boolean basePrefetched;
 
         int bucket = ANY_BUCKET;
@@ -202,18 +207,14 @@ public final class Merger {
         /** Of the earliest of the reasons for its next pass. */
         Due due;
 
-        /** Of the last trigger, which the pass under way may have begun too early to serve. */
-        Due latestDue;
-
         Work(Tablet tablet, Due due) {
             this.tablet = tablet;
             this.due = due;
-            this.latestDue = due;
         }
 
         @Override
         public boolean isTriggered() {
-            return triggeredThrough > tablet.generations().mergedThrough();
+            return demands.needsMerge(tablet);
         }
 
         @Override
@@ -241,14 +242,18 @@ public final class Merger {
             }
         }
 
-        void trigger(long through) {
-            boolean promoted = !isTriggered();
-            triggeredThrough = through;
-            latestDue = latestStart(tablet);
-            due = latestDue.isBefore(due) ? latestDue : due;
+        /** The last generation that its next pass may take. */
+        private long through() {
+            return Math.max(demands.generationOf(tablet), tablet.generations().sealedThrough());
+        }
+
+        /** The tablet's demand has risen. */
+        void hurry(boolean wasBackground) {
+            Due demanded = latestStart(tablet, demands.deadlineOf(tablet));
+            due = demanded.isBefore(due) ? demanded : due;
             switch (stage) {
                 case Queued _
-                when promoted -> {
+                when wasBackground -> {
                     prefetch();
                     pool.enqueue(this, due);
                 }
@@ -260,7 +265,7 @@ public final class Merger {
 
         void enqueue() {
 
-            if (!isPassable(tablet, triggeredThrough)) {
+            if (!isPassable(tablet)) {
                 works.remove(tablet);
                 return;
             }
@@ -276,17 +281,16 @@ public final class Merger {
 
         @Override
         public long bytes() {
-            Generations rows = tablet.generations();
             return Math.min(
                     Math.min(
                             context.settings().passBytes(),
                             PassFiles.PIECES_AT_ONCE * PassChunk.mostBytes(context.settings())),
-                    rows.bytesThrough(Math.max(triggeredThrough, rows.sealedThrough())));
+                    tablet.generations().bytesThrough(through()));
         }
 
         @Override
         public CompletableFuture<?> run(Workers.Worker worker) {
-            if (!isPassable(tablet, triggeredThrough)) {
+            if (!isPassable(tablet)) {
                 works.remove(tablet);
                 return Futures.done();
             }
@@ -296,12 +300,7 @@ public final class Merger {
             }
             stage = new Encoding(worker);
             prefetchBase();
-            var pass = new Pass(
-                    context,
-                    reader,
-                    publisher,
-                    tablet,
-                    Math.max(triggeredThrough, tablet.generations().sealedThrough()));
+            var pass = new Pass(context, reader, publisher, tablet, through());
             return pass.run(worker, () -> {
                         stage = new Committing(worker, pass);
                         worker.encoded();
@@ -324,7 +323,7 @@ public final class Merger {
         private void ended(@Nullable Throwable failure) {
 
             due = failure == null && isTriggered()
-                    ? latestDue
+                    ? latestStart(tablet, demands.deadlineOf(tablet))
                     : context.dueNow(tablet.ref().table()).plus(slackOf(tablet));
             if (failure == null) {
                 cause = null;

@@ -9,8 +9,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.MergeList;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.publish.PublishWaiters;
-import io.tidewater.core.shard.publish.Publisher;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.HashSet;
 import java.util.List;
@@ -20,15 +19,15 @@ import java.util.concurrent.CompletableFuture;
 /** Keeps offering the merges of tablets away from home until their base tables hold them, and then retires them. */
 final class Offerer {
     private final ShardContext context;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final Set<Tablet> offering = new HashSet<>();
-    private final Publisher publisher;
+
     private final OfferMarks marks;
 
-    Offerer(ShardContext context, PublishWaiters waiters, Publisher publisher) {
-        this.publisher = publisher;
+    Offerer(ShardContext context, Demands demands) {
+
         this.context = context;
-        this.waiters = waiters;
+        this.demands = demands;
         this.marks = new OfferMarks(context);
     }
 
@@ -48,7 +47,7 @@ final class Offerer {
             return;
         }
         long through = merges.getLast().to();
-        marks.keep(publisher.dueOf(tablet))
+        marks.keep(demands.dueOfUploads(tablet))
                 .thenCompose(_ -> offer(tablet.definition(), merges))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
@@ -58,8 +57,8 @@ final class Offerer {
                     }
                     context.failures().recovered(tablet);
                     context.log()
-                            .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
-                            .thenRun(() -> waiters.changed(tablet));
+                            .commit(new LogRecord.Retired(tablet.ref(), through), demands.paceFor(tablet))
+                            .thenRun(() -> demands.changed(tablet));
                     offerAfter(tablet, through, 0);
                 });
     }

@@ -9,7 +9,7 @@ import io.tidewater.core.lease.Workers;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.publish.Publisher;
+import io.tidewater.core.shard.publish.MergePublisher;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.util.ArrayList;
@@ -19,12 +19,12 @@ import java.util.concurrent.CompletableFuture;
 /** One pass: makes some of a tablet's sealed generations into files, stores them and commits the merge. Runs on the loop. */
 final class Pass {
     private final ShardContext context;
-    private final Publisher publisher;
+    private final MergePublisher publisher;
     private final Tablet tablet;
     private final List<Generation> generations;
     private final PassFiles output;
 
-    Pass(ShardContext context, PackReads reader, Publisher publisher, Tablet tablet, long through) {
+    Pass(ShardContext context, PackReads reader, MergePublisher publisher, Tablet tablet, long through) {
         this.context = context;
         this.publisher = publisher;
         this.tablet = tablet;

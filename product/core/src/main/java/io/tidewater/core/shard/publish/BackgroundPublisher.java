@@ -19,12 +19,12 @@ final class BackgroundPublisher {
     private static final int WARMED_AT_ONCE = 100;
 
     private final ShardContext context;
-    private final Publisher publisher;
+    private final MergePublisher publisher;
     private final Queue<Tablet> cold;
     private final Agenda agenda;
     private long lastRoundMillis;
 
-    BackgroundPublisher(ShardContext context, Publisher publisher) {
+    BackgroundPublisher(ShardContext context, MergePublisher publisher) {
         this.context = context;
         this.publisher = publisher;
         this.cold = new ArrayDeque<>(context.state().tablets());
@@ -47,7 +47,7 @@ final class BackgroundPublisher {
                 return Agenda.WHEN_CHANGED;
             }
             if (periods.differ(tablet, lastRoundMillis, now)) {
-                publisher.publishMerged(tablet);
+                publisher.publishAll(tablet);
             }
             return periods.endOf(tablet, now);
         });
@@ -64,7 +64,7 @@ final class BackgroundPublisher {
                 continue;
             }
             if (!tablet.generations().merges().isEmpty()) {
-                publisher.publishMerged(tablet);
+                publisher.publishAll(tablet);
                 warmed++;
             } else if (tablet.generations().unmergedBytes() > 0) {
                 context.env().lake().prefetch(tablet.home().base());

@@ -16,11 +16,11 @@ import java.util.stream.Stream;
 /** The checkpoints that a home takes for itself, since rows can be removed only from the base table. Runs on the loop. */
 public final class OwnCheckpoints {
     private final ShardContext context;
-    private final PublishWaiters waiters;
+    private final Demands demands;
 
-    public OwnCheckpoints(ShardContext context, PublishWaiters waiters) {
+    public OwnCheckpoints(ShardContext context, Demands demands) {
         this.context = context;
-        this.waiters = waiters;
+        this.demands = demands;
     }
 
     /** Completes once the base table has the rows that this tablet and all later ones have acknowledged so far. */
@@ -35,7 +35,7 @@ public final class OwnCheckpoints {
                                             Collections.nCopies(first, 0L).stream(),
                                             replies.stream().map(Reply.Sealed::generation))
                                     .toList());
-                    return waiters.until(home, () -> Receipt.reaches(home.home().published(), through));
+                    return demands.until(home, () -> Receipt.reaches(home.home().published(), through));
                 });
     }
 }

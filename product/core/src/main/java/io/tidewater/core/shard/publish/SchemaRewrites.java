@@ -49,15 +49,15 @@ public final class SchemaRewrites {
     }
 
     private final ShardContext context;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final Consumer<Tablet> onAwaited;
     private final Rests rests;
     private final Map<Tablet, RewriteState> rewrites = new WeakHashMap<>();
     private final Map<Tablet, Long> turnedAwaySinceNanos = new LinkedHashMap<>();
 
-    SchemaRewrites(ShardContext context, PublishWaiters waiters, Consumer<Tablet> onAwaited) {
+    SchemaRewrites(ShardContext context, Demands demands, Consumer<Tablet> onAwaited) {
         this.context = context;
-        this.waiters = waiters;
+        this.demands = demands;
         this.onAwaited = onAwaited;
         this.rests = new Rests(context, onAwaited);
     }
@@ -123,7 +123,7 @@ public final class SchemaRewrites {
         rewrites.put(home, rewrite);
         context.chores().after(time, () -> {
             rewrite.phase = next;
-            waiters.changed(home);
+            demands.changed(home);
         });
     }
 }

@@ -1,0 +1,278 @@
+package io.tidewater.core.shard.publish;
+
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.port.TableChange;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.Due;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when committed merges go into a version of their base table. A version costs three times the requests of a merge, so
+ * background merges may wait until somebody {@linkplain Demands asks} for them or several have gathered, and the merges of one
+ * checkpoint share a version. Runs on the loop.
+ */
+public final class MergePublisher {
+    /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
+    private static final int MOST_WAITING_FILES = 32;
+
+    /** What a home keeps while it has merges to publish. */
+    private static final class Pending {
+        /** Other tablets' merges. The home's own are in its state. */
+        final SortedSet<Merge> offered =
+                new TreeSet<>(Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from));
+
+        /** A version is queued, or will be tried again. */
+        boolean queued;
+
+        /** A version is due, but waits for the other merges of a checkpoint. */
+        boolean gathering;
+
+        int failures;
+
+        @Nullable
+        String cause;
+    }
+
+    private final ShardContext context;
+    private final Demands demands;
+    private final CommitQueues turns;
+    private final VersionWriter versions;
+    private final Map<Tablet, Pending> pending = new LinkedHashMap<>();
+
+    MergePublisher(ShardContext context, Demands demands, CommitQueues turns, VersionWriter versions) {
+        this.context = context;
+        this.demands = demands;
+        this.turns = turns;
+        this.versions = versions;
+    }
+
+    /**
+     * Sees to it that the tablet's generations through this one are published as soon as they are merged. Returns whether that is more
+     * than was wanted before.
+     */
+    public boolean want(Tablet tablet, long generation) {
+        boolean more = demands.raise(tablet, generation);
+        Generations rows = tablet.generations();
+        if (tablet.isHome() && generation > rows.retiredThrough() && generation <= rows.mergedThrough()) {
+            publishAll(tablet);
+        }
+        return more;
+    }
+
+    /**
+     * Lets a checkpoint's merges share one version, for as long as its seal is unanswered. Otherwise the last merge would wait for a
+     * version that the first had begun, and then for its own. Other changes to the table go on meanwhile. Nothing is gathered for a busy
+     * table, where an earlier checkpoint could then wait for this one.
+     *
+     * @param ticket ends with each tablet's generation, or with none if they are not all known
+     */
+    @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
+    public void gather(Tablet home, CompletableFuture<List<Long>> ticket, CompletableFuture<?> answered) {
+        if (isBusy(home) || demands.ticketOf(home) != null) {
+            return;
+        }
+        demands.setTicket(home, ticket);
+        ticket.thenRun(() -> lookAgain(home));
+        answered.whenComplete((_, _) -> {
+            if (ticket.equals(demands.ticketOf(home))) {
+                demands.setTicket(home, null);
+                lookAgain(home);
+            }
+        });
+    }
+
+    private void lookAgain(Tablet home) {
+        Pending table = pending.get(home);
+        if (table != null && table.gathering && context.log().isOpen()) {
+            publishAll(home);
+        }
+    }
+
+    /** Any merge of a tablet will do, since it offers its next only once the last is published. So a table of one tablet never waits. */
+    private boolean awaitsMoreThan(Tablet home, List<Merge> merges) {
+        CompletableFuture<List<Long>> ticket = demands.ticketOf(home);
+        if (ticket == null || merges.isEmpty()) {
+            return false;
+        }
+        List<Long> needed = home.numbering()
+                .stored(ticket.getNow(Collections.nCopies(home.definition().tablets(), Long.MAX_VALUE)));
+        return IntStream.range(0, needed.size())
+                .anyMatch(tablet -> home.home().published().get(tablet) < needed.get(tablet)
+                        && merges.stream().noneMatch(merge -> merge.tablet() == tablet));
+    }
+
+    /** Whether merges of this tablet are on their way to the base table, or should be. */
+    public boolean owesVersion(Tablet tablet) {
+        return isBusy(tablet) || isDue(tablet, tablet.generations().merges());
+    }
+
+    private boolean isBusy(Tablet home) {
+        return turns.isBusy(home) || pending.containsKey(home);
+    }
+
+    /** Called when the home has a new merge, or a new owner. */
+    public void publishIfDue(Tablet home) {
+        if (isDue(home, home.generations().merges())) {
+            publishAll(home);
+        }
+    }
+
+    /** A look-up at the home cannot know of other tablets' merges, so only a table of one tablet waits. */
+    private boolean isDue(Tablet home, List<Merge> merges) {
+        return home.definition().tablets() > 1
+                || demands.needsVersion(home)
+                || merges.size() >= context.settings().mergesPerVersion()
+                || merges.stream().mapToInt(merge -> merge.files().size()).sum() > MOST_WAITING_FILES;
+    }
+
+    /** Takes another tablet's committed merges, and completes once they are published or the table is dropped. */
+    public CompletableFuture<Void> offer(Tablet home, List<Merge> merges) {
+        pendingOf(home).offered.addAll(merges);
+        CompletableFuture<Void> published =
+                demands.until(home, () -> merges.stream().allMatch(merge -> isPublished(home, merge)));
+        publishAll(home);
+        return published;
+    }
+
+    List<Merge> offeredTo(Tablet home) {
+        Pending table = pending.get(home);
+        return table == null ? List.of() : List.copyOf(table.offered);
+    }
+
+    /** Sees to it that every committed merge that the home knows of gets published. */
+    void publishAll(Tablet home) {
+        Pending table = pendingOf(home);
+        if (table.queued) {
+            return;
+        }
+        List<Merge> merges = unpublished(home, table);
+        table.gathering = awaitsMoreThan(home, merges);
+        if (!table.gathering) {
+            if (!merges.isEmpty()) {
+                demands.setTicket(home, null);
+            }
+            table.queued = true;
+            turns.inTurn(home, () -> publishInTurn(home, table)).whenComplete((_, _) -> {
+                if (home.isDropped() || (!table.queued && !table.gathering && table.offered.isEmpty())) {
+                    pending.remove(home, table);
+                }
+            });
+        }
+    }
+
+    private CompletableFuture<Void> publishInTurn(Tablet home, Pending table) {
+        table.queued = false;
+        List<Merge> all = unpublished(home, table);
+        List<Merge> merges = home.cuts().firstTogether(all);
+        CompletableFuture<Void> appended = merges.isEmpty()
+                ? Futures.done()
+                : versions.commit(home, appending(merges, demands.dueOfUploads(home)));
+        return appended.whenComplete((_, failure) -> noteOutcome(home, table, failure))
+                .thenRun(() -> {
+                    if (!merges.isEmpty() && merges.size() < all.size()) {
+                        publishAll(home);
+                    }
+                });
+    }
+
+    /**
+     * Commits a merge once its files are {@code stored} (rule R8). If a version is due and the table is not busy, its
+     * metadata goes up beside those files, and both records share a log object. The merge never depends on the version.
+     */
+    public CompletableFuture<Void> commitMerge(
+            Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
+        var merges = new ArrayList<>(tablet.generations().merges());
+        merges.add(record.merge().restore());
+        if (!tablet.isHome()
+                || isBusy(tablet)
+                || awaitsMoreThan(tablet, merges)
+                || !isDue(tablet, merges)
+                || tablet.cuts().firstTogether(merges).size() < merges.size()) {
+            return stored.thenCompose(_ -> context.log().commit(record, paceOf(tablet)));
+        }
+        return turns.inTurn(
+                tablet,
+                () -> context.uploads()
+                        .withUploadId(
+                                tablet.definition(),
+                                uploadId -> versions.store(tablet, appending(merges, due), uploadId)
+                                        .handle((version, _) -> Optional.ofNullable(version))
+                                        .thenCombine(stored, (version, _) -> version)
+                                        .thenCompose(version -> {
+                                            CompletableFuture<Void> merged =
+                                                    context.log().commit(record, paceOf(tablet));
+                                            return version.map(ready -> versions.swap(tablet, ready, merges))
+                                                    .orElseGet(Futures::done)
+                                                    .exceptionally(_ -> null)
+                                                    .thenCompose(_ -> merged);
+                                        })));
+    }
+
+    private ShardLog.Pace paceOf(Tablet tablet) {
+        return demands.needsMerge(tablet) ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
+    }
+
+    /** Why the table's last append failed, until one succeeds. */
+    @Nullable
+    public String causeOf(Tablet home) {
+        Pending table = pending.get(home);
+        return table == null ? null : table.cause;
+    }
+
+    public Stream<String> causes() {
+        return pending.values().stream().map(table -> table.cause).filter(Objects::nonNull);
+    }
+
+    private void noteOutcome(Tablet home, Pending table, @Nullable Throwable failure) {
+        if (failure == null) {
+            table.cause = null;
+            table.failures = 0;
+            table.offered.removeIf(merge -> isPublished(home, merge));
+        } else {
+            table.cause = context.failures().report("publishing " + home.ref().table(), failure);
+            table.queued = true;
+            demands.changed(home);
+            context.chores().retry(table.failures++, () -> {
+                table.queued = false;
+                publishAll(home);
+            });
+        }
+    }
+
+    static boolean isPublished(Tablet home, Merge merge) {
+        return merge.to() <= home.home().published().get(merge.tablet());
+    }
+
+    /** An offer starts at or below what is published, so each tablet's merges here follow on without a gap. */
+    private static List<Merge> unpublished(Tablet home, Pending table) {
+        return Stream.concat(home.generations().merges().stream(), table.offered.stream())
+                .filter(merge -> !isPublished(home, merge))
+                .toList();
+    }
+
+    private static VersionWriter.Step appending(List<Merge> merges, Due due) {
+        return new VersionWriter.Step(new TableChange.Append(merges), List.of(), null, due);
+    }
+
+    private Pending pendingOf(Tablet home) {
+        return pending.computeIfAbsent(home, _ -> new Pending());
+    }
+}
