@@ -4,6 +4,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.KnownTablet;
 import io.tidewater.core.runtime.Sender;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,6 @@ public record Delivery(
         Call.Append call,
         long position,
         @Nullable KnownTablet tablet,
-        CompletableFuture<LogRecord.@Nullable Append> checked,
+        CompletableFuture<Optional<LogRecord.Append>> checked,
         Sender sender)
         implements Arrival {}

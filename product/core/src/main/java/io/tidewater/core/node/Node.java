@@ -46,6 +46,7 @@ import io.tidewater.protocol.routing.RouterOptions;
 import io.tidewater.protocol.routing.Transport;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -219,14 +220,14 @@ public final class Node {
         }
     }
 
-    private CompletableFuture<LogRecord.@Nullable Append> check(
+    private CompletableFuture<Optional<LogRecord.Append>> check(
             Call.Append call, @Nullable KnownTablet tablet, Executor bulk) {
         if (tablet == null) {
-            return Futures.completed(null);
+            return Futures.completed(Optional.empty());
         }
         return call.rows().length <= FrameReader.SMALL_BYTES
-                ? Futures.completed(checker.checkIfKnown(call, tablet))
-                : Futures.supplyAsync(() -> checker.checkIfKnown(call, tablet), bulk);
+                ? Futures.completed(Optional.ofNullable(checker.checkIfKnown(call, tablet)))
+                : Futures.supplyAsync(() -> Optional.ofNullable(checker.checkIfKnown(call, tablet)), bulk);
     }
 
     /** Throws unless the call may be taken from a connection that another node has opened, from that address. */

@@ -69,7 +69,11 @@ public final class AppendCalls {
         return tablet != null && hasSchemaOf(append.call(), tablet) ? tablet : null;
     }
 
-    /** @param atHand from {@link #tabletAtHand} */
+    /**
+     * Puts the append at the end of its stream's queue.
+     *
+     * @param atHand from {@link #tabletAtHand}
+     */
     public void append(Delivery append, @Nullable Tablet atHand, Completion<Reply> reply) {
         queues.add(new QueuedAppend(append, atHand, reply));
     }
@@ -123,7 +127,7 @@ public final class AppendCalls {
         }
 
         private void check() {
-            CompletableFuture<LogRecord.@Nullable Append> checked = delivery.checked();
+            CompletableFuture<Optional<LogRecord.Append>> checked = delivery.checked();
             if (checked.state() == Future.State.SUCCESS) {
                 findTablet(checked.resultNow());
             } else {
@@ -131,8 +135,8 @@ public final class AppendCalls {
             }
         }
 
-        private void findTablet(LogRecord.@Nullable Append checked) {
-            record = checked;
+        private void findTablet(Optional<LogRecord.Append> checked) {
+            record = checked.orElse(null);
             admission.countOffered(delivery.position(), bytes(), credit);
             if (tablet != null) {
                 queues.finish(this);

@@ -30,7 +30,11 @@ public final class StreamCalls {
         this.opens = new Opens(context, lookup);
     }
 
-    /** @param abandoned completes, on any thread, if the caller goes away */
+    /**
+     * Gives the stream to a new writer, which fences the one before.
+     *
+     * @param abandoned completes, on any thread, if the caller goes away
+     */
     public CompletableFuture<Reply> open(Call.OpenStream call, Future<?> abandoned) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         Optional<Tablet> known = Optional.ofNullable(context.state().find(ref));

@@ -79,7 +79,7 @@ public final class Admission {
     }
 
     /** Memory that was set aside for an append which has now come. It is either used by {@link #enter}, or given back. */
-    public final class Credit {
+    public static final class Credit {
         private final TabletLine line;
         private final int bytes;
         private boolean held = true;

@@ -29,7 +29,16 @@ public final class StreamQueues {
         /** Its record is handed to the log, which keeps the order from there. It then leaves the queue. */
         LOGGING;
 
-        private static final State[] IN_ORDER = values();
+        private State next() {
+            return switch (this) {
+                case ARRIVED -> CHECKING;
+                case CHECKING -> ADMITTING;
+                case ADMITTING -> DECODING;
+                case DECODING -> UPLOADING;
+                case UPLOADING -> LOGGING;
+                case LOGGING -> throw new IllegalStateException("an append that is logged has left its queue");
+            };
+        }
     }
 
     /** One append in its stream's queue. */
@@ -113,7 +122,7 @@ public final class StreamQueues {
             }
             entry.advancing = true;
             while (entry.mayMove()) {
-                entry.state = State.IN_ORDER[entry.state.ordinal() + 1];
+                entry.state = entry.state.next();
                 entry.working = true;
                 entry.enter(entry.state);
                 if (entry.state == State.LOGGING && !entry.left) {

@@ -45,9 +45,11 @@ public final class Publisher {
     }
 
     /** See {@link ReaderWaits#catchUp}. */
-public CompletableFuture<Void> catchUp(Tablet home, boolean needs, boolean anyFiles) { return readers.catchUp(home, needs, anyFiles); }
+    public CompletableFuture<Void> catchUp(Tablet home, boolean needs, boolean anyFiles) {
+        return readers.catchUp(home, needs, anyFiles);
+    }
 
-public ReaderWaits readers() {
+    public ReaderWaits readers() {
         return readers;
     }
 

@@ -85,7 +85,7 @@ class StreamQueuesTest {
             Append next = waiting.get(random.nextInt(waiting.size()));
             next.waits = false;
             if (random.nextInt(8) == 0) {
-                expected.remove((Integer) next.number);
+                expected.removeIf(number -> number == next.number);
                 queues.remove(next);
             } else {
                 queues.finish(next);
