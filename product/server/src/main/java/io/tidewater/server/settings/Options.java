@@ -80,27 +80,27 @@ public final class Options {
             "history",
             Kind.DURATION,
             Kind.DURATION.printer().apply(History.DEFAULT_KEEP),
-            "How long a replaced snapshot is kept, and so how long a stock consumer may be away.");
+            "How long an Iceberg snapshot is kept after the next, and so how far an engine that follows a table may fall behind.");
     public static final Setting<Long> REQUEST_MEMORY = add(
             "request-memory",
             Kind.SIZE,
             "",
-            "Memory for unanswered calls, of which a token gets half at most for one table. Small appends and relayed ones each have a further budget of this size. Unset, a 32nd of the heap.");
+            "Memory for calls that await an answer. One token's calls to one table may use half of it. Small appends, and appends that the node relays, each have a further budget of this size. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,
             "100000",
-            "Calls and requests that may await an answer at once, past which they get `busy`. Appends on a connection do not count.");
+            "How many calls may await an answer at once. Further ones get `busy`. Appends over a client library's connection do not count.");
     public static final Setting<Integer> CONNECTIONS = add(
             "connections",
             Kind.COUNT,
             "",
-            "Open connections, past which the longest idle is closed. Unset, the descriptor limit less 4,000, but at most 4,096 for each GiB of heap.");
+            "How many connections may be open. At the limit, the node closes the one that has been idle longest. Unset, the descriptor limit less 4,000, but at most 4,096 for each GiB of heap.");
     public static final Setting<Integer> SCANS = add(
             "scans",
             Kind.COUNT,
             "16",
-            "Threads that decode and encode for scans. A scan takes one for a batch at a time.");
+            "Threads that decode and encode for scans. A scan holds a thread for only one batch at a time.");
     public static final Setting<Boolean> SIGNED_URLS = add(
             "signed-urls",
             Kind.BOOLEAN,
@@ -110,12 +110,12 @@ public final class Options {
             "url-life",
             Kind.LIFE_OF_A_URL,
             "5m",
-            "How long a signed URL reads its file, up to 7d. A client that is later asks for another.");
+            "How long a signed URL reads its file, up to 7d. A client whose URL has expired asks for another.");
     public static final Setting<Duration> DRAIN_TIMEOUT = add(
             "drain-timeout",
             Kind.DURATION,
             "20s",
-            "How long a planned stop tries to hand shards over. Below the 30 s that supervisors commonly allow.");
+            "How long a stopping node tries to hand its shards over. The default is below the 30 s that supervisors commonly allow.");
 
     /** In the order in which help and docs show them. */
     public static final List<Setting<?>> ALL = Stream.concat(DECLARED.stream(), ProtocolOptions.settings().stream())
