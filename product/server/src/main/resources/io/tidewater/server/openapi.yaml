@@ -103,7 +103,7 @@ paths:
     post:
       operationId: postRows
       summary: Stores the body's rows, all or none. With an Idempotency-Key it is safe to send again, to any node.
-      description: Needs the write role. The body may be gzipped, and may have 64 MiB once inflated. One of another type is read as JSON.
+      description: Needs the write role. The body may be compressed with gzip or zstd, and may have 64 MiB once inflated. One of another type is read as JSON.
       parameters:
         - name: Idempotency-Key
           in: header
@@ -114,9 +114,15 @@ paths:
         - {name: encoding, in: query, description: "CSV. By default the Content-Type's charset, or UTF-8.", schema: {type: string}}
         - {name: date_order, in: query, description: CSV. For dates such as 01/02/2024., schema: {enum: [dmy, mdy]}}
         - {name: decimal_mark, in: query, description: CSV., schema: {enum: [comma, point]}}
-        - {name: quoting, in: query, description: CSV. Whether double quotes enclose values., schema: {enum: [csv, none]}}
+        - {name: quoting, in: query, description: CSV. How a value holds a separator or a line break., schema: {enum: [csv, none, backslash]}}
+        - {name: header, in: query, description: CSV. Whether the first line names the columns., schema: {type: boolean}}
+        - {name: separator, in: query, description: CSV., schema: {enum: [comma, semicolon, tab, bar]}}
+        - {name: "null", in: query, description: CSV. An unquoted value that is null in every column., schema: {type: string}}
         - {name: keep_empty_rows, in: query, description: CSV. Stores a row of empty cells as nulls., schema: {type: boolean}}
         - {name: epoch_unit, in: query, description: CSV and JSON. For times that are numbers., schema: {enum: [s, ms, us, ns]}}
+        - {name: binary, in: query, description: CSV and JSON. How binary columns are spelt., schema: {enum: [base64, hex]}}
+        - {name: index, in: query, description: "JSON. The column for the index of a pandas frame, or drop.", schema: {type: string}}
+        - {name: cut_nanoseconds, in: query, description: Cuts times to microseconds instead of refusing finer ones., schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -1017,6 +1023,8 @@ components:
       properties:
         op: {const: convert_rows}
         find_columns: {type: boolean, description: If the rows have columns that the schema lacks then the reply has only those.}
+        cut_nanoseconds: {type: boolean, description: Cuts times to microseconds instead of refusing finer ones.}
+        gained_ids: {type: array, items: {type: integer}, description: The ids of the schema's doubles that must not round.}
         declared: {type: boolean, description: Refuses Arrow text that would lose its leading zeros as a number.}
         table: {$ref: '#/components/schemas/TableName'}
         schema: {$ref: '#/components/schemas/Schema'}
