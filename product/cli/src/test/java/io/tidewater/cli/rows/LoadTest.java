@@ -32,9 +32,9 @@ class LoadTest {
             Clock.systemUTC(),
             new Terminal.Watched(false, false));
 
-    /** Each file is two batches, of about 4 MiB and 2 MiB. */
+    /** Each file is 5.8 MiB, in batches of half a MiB. */
     @ParameterizedTest
-    @CsvSource({"0, 0, 0", "5, 1, 5999", "7, 6000, 6000", "11, 6001, 11999", "99, 12000, 12000"})
+    @CsvSource({"0, 0, 0", "5, 1, 5999", "6, 6000, 6000", "11, 6001, 11999", "99, 12000, 12000"})
     void everyRowIsSentOnceHoweverManyWereKept(long roomMib, long leastKept, long mostKept, @TempDir Path dir)
             throws IOException {
         List<Input> inputs = new ArrayList<>();
