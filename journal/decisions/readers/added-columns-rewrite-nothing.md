@@ -36,3 +36,17 @@ A wrong guess: I expected nothing else to rely on the padding. The drawn test of
 partitioned by a column that the rows are older than. It now takes such a column as null.
 
 Compaction still pads the files that it joins. Removing that would delete more code, but would change how every rewritten file is made.
+
+## How long it takes
+
+From Python, on two nodes of `tidewater dev` that shared four busy cores, five runs each. The first timing showed that the new schema's record waited out the log's
+gathering time of 125 ms, though its caller was waiting. It now goes at once.
+
+| | 10 rows | 3 million rows |
+| --- | --- | --- |
+| `add_column`, while it waited | 118 to 168 ms | 113 to 129 ms |
+| `add_column`, now | 39 to 47 ms | 32 to 79 ms |
+| with a checkpoint, and a load in PyIceberg | 53 to 279 ms | 47 to 90 ms |
+| the command line, two runs | 0.6 s | 0.6 s |
+
+The independent test had measured 60 ms for PyIceberg on a table of its own. I did not run that beside these.

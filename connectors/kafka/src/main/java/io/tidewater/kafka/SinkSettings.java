@@ -74,7 +74,7 @@ final class SinkSettings extends AbstractConfig {
                         ConfigDef.Type.PASSWORD,
                         "",
                         MEDIUM,
-                        "A token with the write role, or admin to create tables.")
+                        "A token with the write role, or the create role to create tables.")
                 .define(
                         CA_FILE,
                         ConfigDef.Type.STRING,

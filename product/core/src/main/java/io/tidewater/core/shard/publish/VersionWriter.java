@@ -8,6 +8,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedCommit;
+import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
@@ -118,7 +119,9 @@ final class VersionWriter {
                         .flatMap(merge -> merge.files().stream())
                         .mapToLong(DataFile::rows)
                         .sum();
-        return context.log().commit(version, demands.paceFor(home)).thenRun(() -> {
+        // Somebody always waits for a new schema.
+        ShardLog.Pace pace = version.schema() != null ? ShardLog.Pace.NOW : demands.paceFor(home);
+        return context.log().commit(version, pace).thenRun(() -> {
             context.counters().increment(Counters.Count.PUBLISHES);
             context.counters().add(Counters.Count.MERGED_ROWS, rows);
             schemaRewrites.published(home, version.schema() != null);
