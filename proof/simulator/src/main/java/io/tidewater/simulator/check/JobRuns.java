@@ -62,7 +62,7 @@ public final class JobRuns {
         this.ledger = ledger;
     }
 
-    /** @param positions those of all the job's inputs, if this commit is stored */
+    /** Notes a commit that is about to be sent. If it is stored, the job has these positions in all its inputs. */
     public Run prepare(JobName job, long number, List<JobInput> positions, List<Batch> batches) {
         var run = new Run(number, Set.copyOf(positions), batches);
         tried.computeIfAbsent(job, _ -> new ArrayList<>()).add(run);
