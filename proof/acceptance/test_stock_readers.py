@@ -654,6 +654,61 @@ def test_a_partition_column_is_renamed(tw: Client, spark: SparkSession) -> None:
     assert read_with_polars.pinned(receipt).filter(x=1, y=1).collect().height == 2
 
 
+@pytest.fixture(scope="module")
+def made_optional(tw: Client) -> tuple[Receipt, list[Row]]:
+    """Files from before and after some fields were made optional, among them those that the table is partitioned by."""
+
+    def required(name: str, kind: pa.DataType | None = None) -> pa.Field:
+        return pa.field(name, kind or pa.int64(), nullable=False)
+
+    def row(n: int, value: int | None) -> Row:
+        pair = None if value is None else {"x": value}
+        flat = {"id": n, "n": value, "part": value, "hashed": value}
+        return flat | {"s": {"x": value}, "whole": pair, "tags": [value], "counts": [("k", value)]}
+
+    columns = [required(name) for name in ("id", "n", "part", "hashed")]
+    columns += [required(name, pa.struct([required("x")])) for name in ("s", "whole")]
+    columns += [
+        required("tags", pa.list_(required("element"))),
+        required("counts", pa.map_(pa.string(), required("value"))),
+    ]
+    table = create(tw, pa.schema(columns), tablets=2, partition_by=["part", "bucket(2, hashed)"])
+    store(tw, table, [row(0, 1)])
+    with tw.stream(table, "old") as old, tw.transaction(table, "atomic") as job:
+        part = tw.stage(table, [row(1, 2)])
+        for path in "n", "part", "hashed", "s.x", "whole", "tags.element", "counts.value":
+            tw.allow_null(table, path)
+        old.append([row(2, 1)])
+        job.commit(parts=[part])
+    with tw.stream(table, "new") as new:
+        new.append([row(3, None), row(4, 2)])
+    receipt = tw.checkpoint(table)
+    assert not receipt.metadata_location.startswith("checkpoint-again://")
+    return receipt, [row(n, value) for n, value in enumerate([1, 2, 1, None, 2])]
+
+
+def test_fields_that_were_made_optional(made_optional: tuple[Receipt, list[Row]], read: Reader) -> None:
+    receipt, rows = made_optional
+    for found in read(receipt), receipt.to_arrow():
+        assert comparable(found) == comparable(rows)
+
+
+@pytest.mark.parametrize("path", ["n", "part", "hashed", "s.x", "whole.x"])
+def test_filters_find_their_nulls(made_optional: tuple[Receipt, list[Row]], spark: SparkSession, path: str) -> None:
+    receipt, _ = made_optional
+    top, _, inner = path.partition(".")
+    column = pl.col(top).struct.field(inner) if inner else pl.col(top)
+    for test, expression, ids in [
+        ("is null", column.is_null(), [3]),
+        ("is not null", column.is_not_null(), [0, 1, 2, 4]),
+        ("= 2", column == 2, [1, 4]),
+    ]:
+        where = f"{path} {test}"
+        assert sorted(read_with_pyiceberg.pinned(receipt).scan(where).to_arrow()["id"].to_pylist()) == ids
+        assert sorted(row.id for row in read_with_spark.pinned(spark, receipt).where(where).collect()) == ids
+        assert sorted(read_with_polars.pinned(receipt).filter(expression).collect()["id"]) == ids
+
+
 def test_a_table_that_has_had_several_layouts(tw: Client, spark: SparkSession) -> None:
     table = create(tw, pa.schema({"id": pa.int64(), "n": pa.int32()}), tablets=2, partition_by=["n"])
     layouts: list[list[str]] = [["bucket(2, n)"], [], ["bucket(3, n)", "tag"], ["n", "truncate(8, id)"]]

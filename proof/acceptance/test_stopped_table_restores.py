@@ -192,6 +192,8 @@ def test_a_table_comes_back_with_its_whole_definition_and_only_under_a_free_name
         client.drop_column(TABLE, "buyer.tags.element.b")
         client.add_column(TABLE, "note", "string")
         client.widen_column(TABLE, "amount", "long")
+        client.add_column(TABLE, '"a.list"', pa.list_(pa.field("element", pa.int32(), nullable=False)))
+        frail.run("table", "allow-null", TABLE, '"a.list".element')
         client.sort_by(TABLE, ["amount desc"])
         client.gain_columns(TABLE)
         frail.run("backup", "--to", MONDAY)

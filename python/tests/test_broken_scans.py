@@ -87,6 +87,30 @@ def test_but_fails_if_a_new_value_needs_the_wider_type(
         reader.read_all()
 
 
+@pytest.mark.parametrize(
+    ("path", "value"),
+    [
+        ("s.n", {"n": None, "tags": [], "m": {}}),
+        ("s.tags.element", {"n": 1, "tags": [None], "m": {}}),
+        ("s.m.value", {"n": 1, "tags": [], "m": {"k": None}}),
+    ],
+)
+def test_or_is_a_null_that_was_allowed_meanwhile(tw: Client, table: str, cut: Any, path: str, value: Any) -> None:
+    number = pa.field("n", pa.int32(), nullable=False)
+    tw.add_column(table, "s", pa.struct([number, ("tags", pa.list_(number)), ("m", pa.map_(pa.string(), number))]))
+    first, second = tw.scan(table).to_reader(), tw.scan(table).to_reader()
+    tw.allow_null(table, path)
+    cut()
+    assert first.read_all().num_rows == ROWS
+
+    with tw.stream(table, "later") as stream:
+        stream.append([{"s": value}])
+    cut()
+
+    with pytest.raises(TidewaterError, match="has changed"):
+        second.read_all()
+
+
 def test_or_if_a_column_is_another_of_the_same_name(tw: Client, table: str, cut: Any) -> None:
     tw.add_column(table, "more", "long")
     reader = tw.scan(table).to_reader()

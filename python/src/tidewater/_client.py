@@ -134,6 +134,10 @@ class Client:
     def widen_column(self, table: str, column: str, wider: pa.DataType | str) -> Table:
         return self._run(lambda r: Tables(r).alter(table, lambda old: _schema.with_wider_column(old, column, wider)))
 
+    def allow_null(self, table: str, column: str) -> Table:
+        """Lets a required column or field hold nulls, for good. An open writer must be opened again to send one."""
+        return self._run(lambda r: Tables(r).change(table, {"kind": "allow_null", "column": column}))
+
     def rename_column(self, table: str, column: str, to: str) -> Table:
         """Gives a column, or a field such as `context.locale`, another name. Open writers carry on with the old one."""
         return self._run(lambda r: Tables(r).change(table, {"kind": "rename_column", "column": column, "to": to}))

@@ -1,6 +1,6 @@
 """Decodes a table's Parquet files into a scan's columns. Fields are found by id, at every depth."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -62,6 +62,11 @@ def decode(file: Any, columns: Sequence[Wanted], schema: pa.Schema, *, from_stor
     ]
 
 
+def fit_in_order(batch: pa.RecordBatch, columns: Sequence[Wanted], schema: pa.Schema) -> pa.RecordBatch:
+    """For a batch whose fields `begin_with` these. Arrow's cast would refuse the fields of a struct that is null."""
+    return pa.RecordBatch.from_arrays(_pick_in_order(columns, [], _without_offsets(batch), len(batch)), schema=schema)
+
+
 def _without_offsets(batch: pa.RecordBatch) -> list[pa.Array]:
     """A column is sliced if another was read in more chunks."""
     return [pa.concat_arrays([column]) if column.offset else column for column in batch.columns]
@@ -98,10 +103,15 @@ def _fields_in(arrow: pa.DataType) -> list[pa.Field]:
 
 def _pick(wanted: Sequence[Wanted], fields: list[pa.Field], arrays: list[pa.Array], length: int) -> list[pa.Array]:
     by_id = {_id_of(field): array for field, array in zip(fields, arrays, strict=True)}
-    return [_fit(each, by_id[each.id] if each.id in by_id else pa.nulls(length, each.field.type)) for each in wanted]
+    found = (by_id[each.id] if each.id in by_id else pa.nulls(length, each.field.type) for each in wanted)
+    return [_fit(each, array, _pick) for each, array in zip(wanted, found, strict=True)]
 
 
-def _fit(wanted: Wanted, array: pa.Array) -> pa.Array:
+def _pick_in_order(wanted: Sequence[Wanted], _: list[pa.Field], arrays: list[pa.Array], __: int) -> list[pa.Array]:
+    return [_fit(each, array, _pick_in_order) for each, array in zip(wanted, arrays, strict=False)]
+
+
+def _fit(wanted: Wanted, array: pa.Array, pick: Callable[..., list[pa.Array]]) -> pa.Array:
     """The array is new, so neither it nor any inside it has an offset."""
     kind, fields, children = wanted.field.type, _fields_in(array.type), None
     # A file has nulls for the required fields of a null struct. Arrow's writers refuse those, so they become zeros.
@@ -113,10 +123,10 @@ def _fit(wanted: Wanted, array: pa.Array) -> pa.Array:
         if isinstance(array, pa.ExtensionArray):
             return kind.wrap_array(pa.Array.from_buffers(kind.storage_type, len(array), [None, array.buffers()[1]]))
     elif pa.types.is_list(kind):
-        children = _pick(wanted.children, fields, [array.values], len(array.values))
+        children = pick(wanted.children, fields, [array.values], len(array.values))
     else:
         struct = array.values if pa.types.is_map(kind) else array
-        children = _pick(wanted.children, fields, [struct.field(at) for at in range(len(fields))], len(struct))
+        children = pick(wanted.children, fields, [struct.field(at) for at in range(len(fields))], len(struct))
         if pa.types.is_map(kind):
             children = [pa.Array.from_buffers(kind.field(0).type, len(struct), [None], children=children)]
     validity, *others = array.buffers()[: kind.num_buffers]

@@ -26,7 +26,7 @@ from .._net._wire import as_json
 from .._tables import Tables
 from .._unbroken import unbroken
 from ._held import HeldRows
-from ._parquet import begin_with
+from ._parquet import begin_with, fit_in_order
 from ._readers import AllOrFailure
 from ._response import FilesFailed, Frames, Item, Part, Response, ScanError
 
@@ -192,12 +192,13 @@ class Reading:
             return part
 
     def _in_first_schema(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        """A response that began afresh has the columns that were added or widened meanwhile."""
-        later = batch.select(range(min(len(self.schema), batch.num_columns)))
-        with suppress(pa.ArrowException, ValueError):
-            first = later.cast(self.schema)
-            if not any(_was_rounded(*pair) for pair in zip(later.columns, first.columns, strict=True)):
-                return first
+        """A response that began afresh has the columns that were added, widened or made optional meanwhile."""
+        later = batch.columns[: len(self.schema)]
+        if not any(_has_forbidden_null(*pair) for pair in zip(later, self.schema, strict=True)):
+            with suppress(pa.ArrowException, ValueError):
+                first = fit_in_order(batch, self._first_columns, self.schema)
+                if not any(_was_rounded(*pair) for pair in zip(later, first.columns, strict=True)):
+                    return first
         raise self._changed()
 
     def _changed(self) -> TidewaterError:
@@ -281,6 +282,18 @@ def _was_rounded(wide: pa.Array, narrow: pa.Array) -> bool:
     if pa.types.is_struct(wide.type):
         return any(_was_rounded(*pair) for pair in zip(wide.flatten(), narrow.flatten(), strict=False))
     return bool(wide.type.num_fields) and _was_rounded(wide.values, narrow.values)
+
+
+def _has_forbidden_null(array: pa.Array, field: pa.Field) -> bool:
+    """Whether a required field is null, other than under a struct that is null."""
+    if array.null_count and not field.nullable:
+        return True
+    if not field.type.num_fields:
+        return False
+    present = array.drop_null()
+    if pa.types.is_struct(field.type):
+        return any(_has_forbidden_null(*pair) for pair in zip(present.flatten(), field.type, strict=False))
+    return _has_forbidden_null(present.values, field.type.field(0))
 
 
 def _await_queued(session: Session, table: str, request: Message) -> None:

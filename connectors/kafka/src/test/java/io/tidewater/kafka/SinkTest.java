@@ -295,6 +295,20 @@ class SinkTest extends SinkScenarios {
     }
 
     @Test
+    void aRunningTaskStoresNullsOnceTheyAreAllowed() {
+        client.createTable(table, "id long, price long not null");
+        topic.write(Map.of("id", 0, "price", 4));
+        FakeWorker worker = worker().catchUp();
+        client.allowNull(table, "price");
+        topic.writeJson("{\"id\": 1, \"price\": null}");
+        topic.write(Map.of("id", 2));
+
+        worker.catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+    }
+
+    @Test
     void oneNumberMayComeUnderBothNamesOfARenamedColumn() {
         client.createTable(table, "n long");
         client.renameColumn(table, "n", "id");

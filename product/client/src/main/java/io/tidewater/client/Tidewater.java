@@ -195,6 +195,11 @@ public final class Tidewater implements AutoCloseable {
                 .definition();
     }
 
+    /** Lets a required column or field hold nulls, for good. A writer that is open must be opened again to send one. */
+    public TableDefinition allowNull(String table, String column) {
+        return changeTable(table, new DefinitionChange.AllowNull(column));
+    }
+
     /** The column may be a path, and {@code to} is its new name. Open writers carry on with the old one. */
     public TableDefinition renameColumn(String table, String column, String to) {
         return changeTable(table, new DefinitionChange.RenameColumn(column, to));

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scan gives each row of the table that it began on once, or fails. */
 @Timeout(60)
@@ -207,6 +209,24 @@ class BrokenScansTest {
         responses.addAll(List.of(
                 rows("t1", row(Schema.parse("id " + narrow), 1)).cut(), rows("t1", later)));
 
+        assertThatThrownBy(client.scan(TABLE)::readAll).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "box", "box.a"})
+    void orIsANullThatWasAllowedMeanwhile(String path) throws IOException {
+        Schema strict = Schema.parse("id int not null, box struct<a int not null> not null");
+        Schema lenient = strict.allowNull(strict.fieldAt(path).id());
+        RowBatch full = RowBatch.builder(strict).addRow(1, List.of(2)).build();
+        RowBatch withNull = RowBatch.builder(lenient)
+                .addRow(
+                        path.equals("id") ? null : 1,
+                        path.equals("box") ? null : Collections.singletonList(path.equals("box.a") ? null : 2))
+                .build();
+        responses.addAll(List.of(rows("t1", full).cut(), rows("t1", full.project(lenient))));
+        assertThat(client.scan(TABLE).readAll()).isEqualTo(full);
+
+        responses.addAll(List.of(rows("t1", full).cut(), rows("t1", withNull)));
         assertThatThrownBy(client.scan(TABLE)::readAll).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 

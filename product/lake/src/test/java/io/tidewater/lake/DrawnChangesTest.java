@@ -35,6 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DrawnChangesTest {
     private static final String COLUMNS =
             "id long not null, part int, a string, s struct<x int, y string not null>, items list<struct<p int, q string>>, m map<string, struct<v int>>";
+    private static final String REQUIRED =
+            "id long not null, part int not null, a string not null, s struct<x int not null, y string not null> not null,"
+                    + " items list<struct<p int not null, q string> not null> not null, m map<string, struct<v int not null> not null>";
     private static final List<String> NAMES = List.of("a", "b", "x", "p", "v");
     private static final List<String> PLACES = List.of("", "s.", "items.", "m.");
     private static final List<String> TRANSFORMS = List.of("%s", "bucket(2, %s)", "bucket(3, %s)", "truncate(10, %s)");
@@ -48,15 +51,20 @@ class DrawnChangesTest {
     private Rewrite round;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
     void everyReaderAndEveryPositionAgreesWithTheModel(int seed) {
         var random = new Random(seed);
-        table = seed % 2 == 0 ? table : new TestTable(COLUMNS, "bucket(2, part)");
+        boolean allowsNulls = seed > 6;
+        String columns = allowsNulls ? REQUIRED : COLUMNS;
+        table = seed % 2 == 0 ? new TestTable(columns) : new TestTable(columns, "bucket(2, part)");
         table.keepHistoryFor(Duration.ofHours(1));
 
         for (int step = 0; step < 120; step++) {
             table.advance(Duration.ofMinutes(random.nextInt(30)));
             act(random);
+            if (allowsNulls && random.nextInt(5) == 0) {
+                change(new DefinitionChange.AllowNull(anyPath(random)));
+            }
             positions.put(table.base.position(table.definition).toString(), written.size());
             String earlier = pick(List.copyOf(positions.keySet()), random);
             assertThat(since(earlier)).as("step %d", step).isEqualTo(modelFrom(positions.get(earlier)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.StockReader.Entry;
 import java.time.Duration;
@@ -103,6 +104,26 @@ class MaintenanceTest {
 
         assertThat(table.stock().files().getFirst().splitOffsets()).hasSize(1);
         assertThat(table.stock().rows(Expressions.equal("n", 69_999L))).hasSize(2);
+    }
+
+    /** The pages of a required column have no definition levels, and a required struct's fields have one too few. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n", "s", "s.x", "tags", "tags.element"})
+    void rowGroupsOfAFieldThatWasRequiredAreNeitherRewrittenNorCopied(String path) {
+        var table =
+                new TestTable("n int not null, s struct<x int not null> not null, tags list<int not null> not null");
+        table.append(Rows.of(table.schema(), 70_000, n -> List.of(n, List.of(n), List.of(n))));
+        table.change(new DefinitionChange.AllowNull(path));
+        table.maintain();
+        assertThat(table.rewrittenRows).isZero();
+        table.append(Rows.of(table.schema(), 70_000, n -> List.of(-n, List.of(-n), List.of(-n))));
+        table.append(Rows.edges(table.schema(), 50, random));
+        List<String> before = table.rows();
+
+        table.finish(table.startRewrite());
+
+        assertThat(table.stock().files()).hasSize(1);
+        assertThat(table.stock().rows()).isEqualTo(before).isEqualTo(table.rows());
     }
 
     @Test

@@ -232,6 +232,20 @@ class RemovalTest {
                 .isEqualTo(ErrorCode.CORRUPT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"n, n != 1, 1", "s, s.x != 1, 1", "s, s is not null, 1", "n, n is null, 2"})
+    void aDeleteJudgesNullsThatWereAllowedAfterItBegan(String path, String where, int left) {
+        table = new TestTable("n int not null, s struct<x int not null> not null");
+        var removal = Removal.of(Filter.parse(where, table.schema()));
+        table.change(new DefinitionChange.AllowNull(path));
+        List<?> withNull = path.equals("n") ? Arrays.asList(null, List.of(2)) : Arrays.asList(2, null);
+        table.append(Rows.of(table.schema(), 3, row -> row == 0 ? withNull : List.of(2, List.of(2))));
+
+        table.sift(removal, true);
+
+        assertThat(table.rows()).hasSize(left);
+    }
+
     @Test
     void aChangedColumnFailsADelete() {
         table.append(rows(20));

@@ -77,7 +77,7 @@ paths:
         default: {$ref: '#/components/responses/Failure'}
     patch:
       operationId: alterTable
-      summary: Adds a column or widens its type.
+      summary: Changes one of a table's columns or rules.
       parameters: [{$ref: '#/components/parameters/revision'}]
       requestBody:
         required: true
@@ -739,7 +739,7 @@ components:
         change:
           oneOf:
             - {required: [kind, column, to], properties: {kind: {const: rename_column}, column: {type: string}, to: {type: string}}}
-            - {required: [kind, column], properties: {kind: {const: drop_column}, column: {type: string}}}
+            - {required: [kind, column], properties: {kind: {enum: [drop_column, allow_null]}, column: {type: string}}}
             - {required: [kind], properties: {kind: {const: set_retention}, retention: {$ref: '#/components/schemas/Retention'}}}
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
             - {required: [kind, terms], properties: {kind: {enum: [partition_by, sort_by]}, terms: {type: array, items: {type: string}}}}
@@ -1707,6 +1707,7 @@ components:
         widen_column: {type: string}
         rename_column: {type: string}
         drop_column: {type: string}
+        allow_null: {type: string, description: The required column or field that may be null from now on.}
         set_retention: {$ref: '#/components/schemas/Retention'}
         clear_retention: {type: boolean}
         allow_replace: {type: boolean}

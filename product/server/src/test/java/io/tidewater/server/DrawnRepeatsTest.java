@@ -50,6 +50,7 @@ class DrawnRepeatsTest {
     private enum Event {
         ADD,
         WIDEN,
+        ALLOW_NULL,
         DROP,
         REUSE_A_NAME,
         RENAME,
@@ -123,7 +124,8 @@ class DrawnRepeatsTest {
         void begin() {
             http.post(
                             "/v1/tables",
-                            Http.quoted("{'table': '" + table + "', 'columns': 'id long, score float, note string'}"))
+                            Http.quoted("{'table': '" + table
+                                    + "', 'columns': 'id long not null, score float, note string'}"))
                     .ok();
             handle = open().split("\\.", -1);
             assertThat(write(0, FIRST)).as(toString()).isEqualTo(STORED);
@@ -176,6 +178,7 @@ class DrawnRepeatsTest {
             switch (event) {
                 case ADD -> alter("'add_column': 'unit', 'type': 'string'");
                 case WIDEN -> alter("'widen_column': 'score', 'type': 'double'");
+                case ALLOW_NULL -> alter("'allow_null': '" + idColumn + "'");
                 case DROP -> dropNote();
                 case REUSE_A_NAME -> {
                     dropNote();

@@ -41,7 +41,10 @@ public record FieldPath(List<Field> steps) {
         return column;
     }
 
-    /** The columns that these paths begin at. Each struct keeps only the fields on a path, so that no others are read. */
+    /**
+     * The columns that these paths begin at. Each struct keeps only the fields on a path, so that no others are read. All of
+     * those are optional, because a column can be allowed nulls while a delete is using the filter.
+     */
     static List<Field> columnsOf(Collection<FieldPath> paths) {
         return pruned(paths, 0);
     }
@@ -52,7 +55,7 @@ public record FieldPath(List<Field> steps) {
                         path -> path.steps.get(depth).id(), LinkedHashMap::new, Collectors.toList()));
         var fields = new ArrayList<Field>();
         for (List<FieldPath> through : byField.values()) {
-            Field field = through.get(0).steps.get(depth);
+            Field field = through.get(0).steps.get(depth).asOptional();
             boolean isTested = through.stream().anyMatch(path -> path.steps.size() == depth + 1);
             fields.add(isTested ? field : field.withType(new Type.Struct(pruned(through, depth + 1))));
         }

@@ -16,6 +16,10 @@ public record Field(int id, String name, Type type, boolean required) {
         return new Field(id, newName, type, required);
     }
 
+    public Field asOptional() {
+        return new Field(id, name, type, false);
+    }
+
     public Field withType(Type newType) {
         return new Field(id, name, newType, required);
     }

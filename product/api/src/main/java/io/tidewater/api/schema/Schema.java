@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -145,6 +147,30 @@ public record Schema(List<Field> fields) {
     /** This schema without a column, or without the field at a path. */
     public Schema dropColumn(String path) {
         return new Schema(pathOf(path).replace(fields, field -> List.of())).validate();
+    }
+
+    /** This schema with the field that has this id made optional. The fields around it and inside it stay as they are. */
+    public Schema allowNull(int fieldId) {
+        return new Schema(allowNull(new Type.Struct(fields), fieldId).children());
+    }
+
+    private static Type allowNull(Type parent, int fieldId) {
+        if (parent instanceof Type.MapOf map && map.key().id() == fieldId) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "the key of a map can never be null");
+        }
+        return parent.withChildren(parent.children().stream()
+                .map(child ->
+                        child.id() == fieldId ? child.asOptional() : child.withType(allowNull(child.type(), fieldId)))
+                .toList());
+    }
+
+    /** The first field, at any depth, that was required in an earlier version of this schema and is optional here. */
+    public Optional<Field> madeOptionalSince(Schema earlier) {
+        Set<Integer> required =
+                earlier.allFields().filter(Field::required).map(Field::id).collect(Collectors.toSet());
+        return allFields()
+                .filter(field -> !field.required() && required.contains(field.id()))
+                .findFirst();
     }
 
     /** The column of this name or the field at this path, or a failure that says what there is. */

@@ -126,7 +126,10 @@ final class SchemaRules {
             }
             Field next = after.get(i);
             if (next.required() != old.required()) {
-                throw refuse(path, "cannot change whether it may be null");
+                throw refuse(
+                        path,
+                        "cannot change whether it may be null"
+                                + (old.required() ? " in this way: use `tidewater table allow-null`" : ""));
             }
             if (old.type().isNested() && old.type().kind() == next.type().kind()) {
                 checkEvolution(path + ".", old.type().children(), next.type().children(), highestOldId);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,18 @@ public sealed interface DefinitionChange {
                     .afterDrop(readSchemaId, column, table::useOf)
                     .map(table::withSchema)
                     .orElse(table);
+        }
+    }
+
+    /** Makes a required column or field optional, for good. It follows the column through any rename since it was read. */
+    @JsonTypeName("allow_null")
+    record AllowNull(String column) implements DefinitionChange {
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            int fieldId = table.schemas().get(readSchemaId).fieldAt(column).id();
+            table.requireField(fieldId);
+            Schema next = table.schema().allowNull(fieldId);
+            return next.equals(table.schema()) ? table : table.withSchema(next);
         }
     }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * fields and the keys of posts all refer to earlier schemas. Exactly one of the two fields is present.
  *
  * @param schema the new schema, if the step only added or widened columns
- * @param change the rename, drop or new partitioning that made it otherwise
+ * @param change what made it otherwise: a rename, a drop, a column that was made optional, or a new partitioning
  */
 public record SchemaStep(@Nullable Schema schema, @Nullable DefinitionChange change) {
     /** The step that gave the table the schema with this id, which is at least 1. */

@@ -164,21 +164,25 @@ public record TableDefinition(
             return partitionings().stream()
                     .filter(each -> each.schemaId() == schemaId)
                     .findAny()
-                    .map(begun -> new DefinitionChange.PartitionBy(begun.textIn(after)));
+                    .<DefinitionChange>map(begun -> new DefinitionChange.PartitionBy(begun.textIn(after)))
+                    .or(() -> after.madeOptionalSince(before)
+                            .map(field -> new DefinitionChange.AllowNull(quotedPathTo(field, before))));
         }
         Map<Integer, String> names = after.allFields().collect(Collectors.toMap(Field::id, Field::name));
         return before.allFields()
                 .filter(field -> !field.name().equals(names.get(field.id())))
                 .findFirst()
                 .map(field -> {
-                    String path = before.pathTo(field.id()).stream()
-                            .map(Lexer::quoteName)
-                            .collect(Collectors.joining("."));
+                    String path = quotedPathTo(field, before);
                     String name = names.get(field.id());
                     return name == null
                             ? new DefinitionChange.DropColumn(path)
                             : new DefinitionChange.RenameColumn(path, name);
                 });
+    }
+
+    private static String quotedPathTo(Field field, Schema schema) {
+        return schema.pathTo(field.id()).stream().map(Lexer::quoteName).collect(Collectors.joining("."));
     }
 
     public SchemaHistory history() {

@@ -105,6 +105,17 @@ class BatchDigestTest {
     }
 
     @Test
+    void aFieldThatIsMadeOptionalKeepsItsDigest() {
+        Schema strict = Schema.parse("id long not null, s struct<tags list<int not null> not null> not null");
+        RowBatch rows =
+                RowBatch.builder(strict).addRow(1L, List.of(List.of(2, 3))).build();
+
+        assertThat(strict.allFields().map(field -> digest(rows.project(strict.allowNull(field.id())))))
+                .hasSize(4)
+                .containsOnly(digest(rows));
+    }
+
+    @Test
     void norDoesTheOrderOfAMap() {
         Schema schema = Schema.parse("m map<string, list<int>>");
         var map = new TreeMap<>(Map.of("a", List.of(1, 2), "b", List.of(3)));

@@ -18,6 +18,7 @@ public final class TableCommand implements Group {
                 DescribeCommand.class,
                 ColumnCommand.Add.class,
                 ColumnCommand.Widen.class,
+                AllowNullCommand.class,
                 RenameColumnCommand.class,
                 DropColumnCommand.class,
                 AllowReplaceCommand.class,

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class FirstSchema {
     private FirstSchema() {}
 
-    /** Nothing if a column was renamed or dropped meanwhile, or a value needs a type that was widened. */
+    /** Nothing if a column was renamed or dropped meanwhile, or a row needs a type that was widened or a null that was allowed. */
     static Optional<RowBatch> fit(RowBatch batch, Schema first) {
         List<Field> now = batch.schema().fields();
         if (areAmong(first.fields(), now)) {
@@ -30,7 +30,7 @@ final class FirstSchema {
             // A float takes any double, rounded.
             return Optional.of(builder.build())
                     .filter(narrow -> narrow.project(wide.schema()).equals(wide));
-        } catch (BadRowException tooWide) {
+        } catch (BadRowException misfit) {
             return Optional.empty();
         }
     }
@@ -56,6 +56,7 @@ final class FirstSchema {
                     return was.equals(is)
                             || (was.id() == is.id()
                                     && was.name().equals(is.name())
+                                    && was.required() == is.required()
                                     && was.type().isNested()
                                     && was.type().kind() == is.type().kind()
                                     && areAmong(was.type().children(), is.type().children()));

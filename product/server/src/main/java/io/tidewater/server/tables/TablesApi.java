@@ -52,6 +52,7 @@ public final class TablesApi {
             @Nullable String widenColumn,
             @Nullable String renameColumn,
             @Nullable String dropColumn,
+            @Nullable String allowNull,
             Retention.@Nullable ByName setRetention,
             boolean clearRetention,
             @Nullable Boolean allowReplace,
@@ -75,6 +76,9 @@ public final class TablesApi {
             }
             if (dropColumn != null) {
                 changes.add(new DefinitionChange.DropColumn(dropColumn));
+            }
+            if (allowNull != null) {
+                changes.add(new DefinitionChange.AllowNull(allowNull));
             }
             if (allowReplace != null) {
                 changes.add(new DefinitionChange.AllowReplace(allowReplace));

@@ -2,6 +2,7 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DataFile;
@@ -118,7 +119,10 @@ public final class Client {
         return tables.change(table, change);
     }
 
-    /** Adds a column, and then renames or drops one that was added before. The newest stays, since {@link Rows} go by it. */
+    /**
+     * Adds a column, and then renames or drops one that was added before. The newest stays, since {@link Rows} go by it. The
+     * first time, it makes a required column optional instead.
+     */
     public CompletableFuture<Reply.Table> changeColumns(TableName table) {
         return addColumn(table).thenCompose(added -> {
             TableDefinition read = added.definition();
@@ -126,7 +130,7 @@ public final class Client {
                     .filter(name -> name.startsWith("column "))
                     .toList();
             if (names.size() < 2) {
-                return CompletableFuture.completedFuture(added);
+                return allowNullUnlessTooEarly(added);
             }
             String oldest = names.getFirst();
             return tables.change(
@@ -134,6 +138,18 @@ public final class Client {
                     oldest.endsWith("renamed")
                             ? new DefinitionChange.DropColumn(oldest)
                             : new DefinitionChange.RenameColumn(oldest, oldest + " renamed"));
+        });
+    }
+
+    private CompletableFuture<Reply.Table> allowNullUnlessTooEarly(Reply.Table read) {
+        var change = new DefinitionChange.AllowNull(
+                read.definition().schema().field(1).name());
+        return tables.change(read.definition(), change).exceptionally(thrown -> {
+            TidewaterException refusal = TidewaterException.from(thrown);
+            if (String.valueOf(refusal.getMessage()).contains("needs level 5")) {
+                return read;
+            }
+            throw refusal;
         });
     }
 

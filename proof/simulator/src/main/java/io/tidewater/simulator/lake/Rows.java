@@ -62,9 +62,10 @@ public final class Rows {
         int width = schema.highestId();
         for (long id = firstId; id < firstId + count; id++) {
             rows.column(0).appendLong(id);
-            rows.column(1).appendInt(width);
+            boolean blank = mayBeBlank(schema, id);
+            rows.column(1).append(blank ? null : Integer.valueOf(width));
             for (int column = 2; column < schema.size(); column++) {
-                rows.column(column).append(valueOf(id, width, schema.field(column)));
+                rows.column(column).append(blank ? null : valueOf(id, width, schema.field(column)));
             }
         }
         return rows.build();
@@ -96,6 +97,11 @@ public final class Rows {
         if (batch.schema().equals(HEAVY_SCHEMA) && batch.get(row, 0) instanceof Long heavy) {
             return heavy;
         }
+        if (batch.get(row, 0) instanceof Long blank
+                && mayBeBlank(batch.schema(), blank)
+                && batch.columns().stream().skip(1).allMatch(column -> column.isNull(row))) {
+            return blank;
+        }
         if (!(batch.get(row, 0) instanceof Long id && batch.get(row, 1) instanceof Integer width)) {
             return DAMAGED;
         }
@@ -107,6 +113,11 @@ public final class Rows {
         }
         // A narrower schema than the writer's has dropped some of its values.
         return width <= batch.schema().highestId() ? id : DAMAGED;
+    }
+
+    /** A writer that knows the width to be optional gives every third row nothing but its id. */
+    private static boolean mayBeBlank(Schema schema, long id) {
+        return !schema.field(1).required() && id % 3 == 0;
     }
 
     private static @Nullable Long valueOf(long id, int width, Field column) {

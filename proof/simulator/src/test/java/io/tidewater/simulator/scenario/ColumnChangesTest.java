@@ -11,6 +11,7 @@ import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import java.util.List;
@@ -146,6 +147,39 @@ class ColumnChangesTest {
         assertThat(story.rows()).isEqualTo(3);
         assertThat(story.tablet(1).definition()).isEqualTo(story.tablet(0).definition());
         assertThat(story.tablet(1).definition().partitionBy()).containsExactly("bucket(4, w)");
+    }
+
+    @Test
+    void rowsWithAndWithoutNullsSurviveARestartDuringTheChange() {
+        Client.Writer old = story.open("old");
+        story.await(old.append(3));
+        var allow = new Call.ChangeTable(story.tablet(0).definition(), new DefinitionChange.AllowNull("width"), false);
+        change(new DefinitionChange.RenameColumn("width", "w"));
+        var stuck = story.hold(story.logging(LogRecord.Installed.class));
+        var allowed = story.client.router().call(allow);
+        story.untilHit(stuck);
+        stuck.lift();
+        story.restartOwner();
+        story.await(allowed);
+
+        story.await(story.open("new").append(6));
+        story.await(old.append(3));
+        story.restartOwner();
+
+        assertThat(story.rows()).isEqualTo(12);
+        assertThat(send(allow)).isEqualTo(story.tablet(1).definition());
+        assertThat(story.tablet(1).definition().schemas()).hasSize(3).last().hasToString("id long not null, w int");
+    }
+
+    @Test
+    void noColumnIsMadeOptionalWhileNodesOfTheLastReleaseMayServe() {
+        try (var early = Story.atLevel(Levels.LOWEST, Story.hasty(), 1)) {
+            var allowed = early.client.change(ORDERS, new DefinitionChange.AllowNull("width"));
+            early.until(allowed::isDone);
+
+            assertThat(TidewaterException.from(allowed.exceptionNow())).hasMessageContaining("needs level 5");
+            assertThat(early.tablet(0).definition().schemaId()).isZero();
+        }
     }
 
     private CompletableFuture<Reply.Table> bring(String column) {

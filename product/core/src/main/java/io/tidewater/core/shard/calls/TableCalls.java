@@ -3,6 +3,7 @@ package io.tidewater.core.shard.calls;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.SchemaStep;
 import io.tidewater.api.table.TableDefinition;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Creating, describing, altering, dropping and listing tables. */
 public final class TableCalls {
@@ -80,6 +82,9 @@ public final class TableCalls {
                 call.partitionBy());
         TableDefinition first = plain.revised(rulesFor(call, plain));
         List<SchemaStep> history = call.history();
+        if (history != null) {
+            history.forEach(step -> requireLevelFor(step.change()));
+        }
         return history == null
                 ? create(call, first)
                 : context.resume(Futures.supplyAsync(
@@ -197,7 +202,18 @@ public final class TableCalls {
         });
     }
 
+    /** Release 0.4 takes it for granted that a required column stays required, in its scans and its restores. */
+    private void requireLevelFor(@Nullable DefinitionChange change) {
+        if (change instanceof DefinitionChange.AllowNull
+                && context.env().level().current() < 5) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "making a column optional needs level 5, which the cluster reaches once every node runs release 0.5");
+        }
+    }
+
     public CompletableFuture<Reply> change(Call.ChangeTable call) {
+        requireLevelFor(call.change());
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         Function<Tablet, TableDefinition> change = home -> {
             TableDefinition table = home.definition();
