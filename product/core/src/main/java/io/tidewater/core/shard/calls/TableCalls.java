@@ -25,7 +25,7 @@ import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.definition.DefinitionPropagator;
 import io.tidewater.core.shard.definition.Reinstaller;
 import io.tidewater.core.shard.definition.Tombstones;
-import io.tidewater.core.shard.publish.PublishWaiters;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
@@ -47,7 +47,7 @@ public final class TableCalls {
     private final Tombstones tombstones;
     private final Views views;
     private final Publisher publisher;
-    private final PublishWaiters waiters;
+    private final Demands demands;
     private final Reinstaller reinstaller;
     private final CaseTwins twins;
 
@@ -58,7 +58,7 @@ public final class TableCalls {
             Tombstones tombstones,
             Views views,
             Publisher publisher,
-            PublishWaiters waiters,
+            Demands demands,
             Reinstaller reinstaller,
             CaseTwins twins) {
         this.context = context;
@@ -68,7 +68,7 @@ public final class TableCalls {
         this.tombstones = tombstones;
         this.views = views;
         this.publisher = publisher;
-        this.waiters = waiters;
+        this.demands = demands;
         this.reinstaller = reinstaller;
         this.twins = twins;
     }
@@ -179,6 +179,7 @@ public final class TableCalls {
     public CompletableFuture<Reply> describe(TabletRef home, boolean withMerges, boolean anyFiles) {
         return lookup.confirmed(home)
                 .thenCompose(tablet -> publisher
+                        .readers()
                         .catchUp(tablet, withMerges, anyFiles)
                         .thenCompose(_ -> lookup.expected(tablet.ref(), waited -> !waited.hasIntent())))
                 .thenApply(views::table);
@@ -274,7 +275,7 @@ public final class TableCalls {
                     if (home != null
                             && home.isDropped()
                             && home.definition().id().equals(call.tableId())) {
-                        waiters.changed(home);
+                        demands.changed(home);
                         return propagator.finish(home).thenApply(_ -> new Reply.Done());
                     }
                     return Futures.completed(
@@ -294,7 +295,7 @@ public final class TableCalls {
         return tombstones
                 .commit(new LogRecord.Remove(call.table(), call.tableId(), call.tablet(), List.of()))
                 .<Reply>thenApply(_ -> new Reply.Done())
-                .whenComplete((_, _) -> Optional.ofNullable(tablet).ifPresent(waiters::changed));
+                .whenComplete((_, _) -> Optional.ofNullable(tablet).ifPresent(demands::changed));
     }
 
     public CompletableFuture<Reply> list(Call.ListTables call) {

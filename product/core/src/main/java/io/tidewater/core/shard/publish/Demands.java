@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * what to hurry. It is only a hint: the ticket is a checkpoint's whole state (rule R10), so a new owner starts with no demand, and the
  * clients' calls bring it back. Runs on the loop.
  */
-public final class Demands implements PublishWaiters {
+public final class Demands {
     private static final class Demand {
         /** The generations through this one are to be merged and published without delay. */
         long generation;
@@ -133,7 +133,7 @@ public final class Demands implements PublishWaiters {
         return waiter.woken();
     }
 
-    @Override
+    /** Wakes the tablet's waiters whose conditions now hold. */
     public void changed(Tablet tablet) {
         Demand demand = byTablet.get(tablet);
         if (demand != null && !demand.waiters.isEmpty()) {

@@ -44,11 +44,6 @@ public final class Publisher {
         return merges;
     }
 
-    /** See {@link ReaderWaits#catchUp}. */
-    public CompletableFuture<Void> catchUp(Tablet home, boolean needs, boolean anyFiles) {
-        return readers.catchUp(home, needs, anyFiles);
-    }
-
     public ReaderWaits readers() {
         return readers;
     }
