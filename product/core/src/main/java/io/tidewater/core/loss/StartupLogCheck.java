@@ -29,8 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks that the logs have passed through the written positions on a starting node's disk. A store that was wound back shows no sign of
- * that by itself. What it lacks is stored as a mark, by which every node and command then knows the log to be short. Runs on the loop.
+ * Checks, when a node starts, that each log still includes the last write that the node's disk remembers. A store that was wound
+ * back shows no sign of that by itself. If a write is missing, its position is stored as a high-water mark, by which every node and
+ * command then knows that the log is too short. Runs on the loop.
  */
 public final class StartupLogCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StartupLogCheck.class);

@@ -44,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The shards that this node has to do with, and every change in their lives. Runs on the loop.
+ * Keeps the state of each shard that this node is taking, serving or handing over, and changes it as below. Runs on the loop.
  *
  * <pre>
  * (absent) -> Taking    it is this node's turn, it was handed the shard, or it has split the parent

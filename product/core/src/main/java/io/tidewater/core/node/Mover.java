@@ -21,8 +21,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Does this node's part in moving shards: it takes those that have lost their owner, and hands over or splits those that the
- * cluster map says. It chooses only the moment. Runs on the loop.
+ * Decides when this node takes, hands over or splits a shard. It takes those that have lost their owner, and otherwise does as the
+ * placer's cluster map says. {@link Claims} carries each step out. Runs on the loop.
  */
 final class Mover {
 

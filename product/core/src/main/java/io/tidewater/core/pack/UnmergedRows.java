@@ -199,7 +199,7 @@ public final class UnmergedRows {
                 batch -> Projections.inSlices(batch, table.schema(), toSkip.getAndAdd(-batch.rowCount())));
     }
 
-    /** Throws {@link ErrorCode#CORRUPT} unless the manifest counts this many rows in the generations. */
+    /** Throws {@link ErrorCode#CORRUPT} unless the shard's state counts this many rows in the generations. */
     public static void requireAll(TableDefinition table, List<Generation> generations, long rows) {
         long missing = generations.stream().mapToLong(Generation::rows).sum() - rows;
         if (missing != 0) {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides how long an append may wait for company. Waking a thread, polling a socket and writing to one each cost more than the
+ * Decides how long an append may wait for others. Waking a thread, polling a socket and writing to one each cost more than the
  * append itself, so a busy node does each once for many appends. That delays them little, because everything is timed by one
  * <em>beat</em>: all busy logs write on it, and an append would have waited for the next one anyway.
  *

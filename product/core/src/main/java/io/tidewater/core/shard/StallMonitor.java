@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from a shard's manifest what its owner still has to do, and registers that with {@link Stalls}. It goes by the
+ * Reads from a shard's state what its owner still has to do, and registers that with {@link Stalls}. It goes by the
  * state and not by the code that should act on it, so work that was forgotten shows as well as work that fails.
  */
 final class StallMonitor {

@@ -22,8 +22,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps this node's heartbeat in the store moving. A heartbeat also shows how long the node's logs are, so what it says is kept as
- * marks before it is withdrawn, or overwritten by the node's next run. Runs on the loop.
+ * Rewrites this node's heartbeat in the store every few seconds, so that other nodes can find it and see that it lives. A heartbeat
+ * also says how long the node's logs are, which is evidence if the store later loses objects. So those positions are saved as high-
+ * water marks before the heartbeat is deleted, or overwritten by the node's next run. Runs on the loop.
  */
 public final class OwnHeartbeat {
     private final String address;

@@ -188,7 +188,10 @@ final class Outliers {
         return standsOut(answersOf(node).high(), harmlessAnswer(), usualAnswer.high());
     }
 
-    /** Of two nodes, the other would carry double, on its own word. */
+    /**
+     * The ping delay below which a node is never called slow. It is longer in a cluster of two, where the only witness would have
+     * to take all the load.
+     */
     private Duration harmlessAnswer() {
         return able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
     }

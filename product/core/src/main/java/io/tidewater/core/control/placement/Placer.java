@@ -19,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's copy of the cluster map fresh, and writes the next map if that falls to this node. Writing one is also how
- * the map is claimed, and put-if-absent picks between two nodes that try. Nothing is written while nothing changes. Runs on the loop.
+ * Keeps this node's copy of the cluster map fresh. The map says which node should own each shard. If this node is the placer, or
+ * should take over that role, it also writes the next map. A node takes the role by writing a map, so put-if-absent decides between
+ * two that try. Nothing is written while nothing changes. Runs on the loop.
  */
 public final class Placer {
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One batch of a part, as data files that no version holds yet.
  *
  * @param token that of the only holder who may commit it, or 0 if any may
- * @param listKey a {@link FileList}, so that a manifest's size does not depend on columns or partitions
+ * @param listKey a {@link FileList}, so that the size of a shard's state does not depend on columns or partitions
  * @param digest tells a repeat from other rows
  * @param stamp 32 bits that tell this staging from a later one of the same batch. Its part's name depends on them, so a restore keeps them
  */

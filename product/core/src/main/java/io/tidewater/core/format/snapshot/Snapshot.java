@@ -19,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exactly a manifest's state after {@code position}.
+ * Exactly a shard's state after {@code position}.
  *
  * @param incarnation the same in every shard, and new after each accepted loss. Calls between shards carry it
  * @param promisedUntilMillis no receipt that any owner has given lasts longer

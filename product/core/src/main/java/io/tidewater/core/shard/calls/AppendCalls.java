@@ -118,7 +118,7 @@ public final class AppendCalls {
                     case CHECKING -> check();
                     case ADMITTING -> admit();
                     case DECODING -> decode();
-                    case UPLOADING -> judge();
+                    case UPLOADING -> storeUnlessOutdated();
                     case LOGGING -> log();
                 }
             } catch (RuntimeException | Error e) {
@@ -178,8 +178,11 @@ public final class AppendCalls {
             queues.finish(this);
         }
 
-        /** The log takes rows in some former schemas that no writer may use any more. Only a repeat of such rows may reach it. */
-        private void judge() {
+        /**
+         * Hands the rows to {@link AppendStore}, which uploads them if they are many. The log would accept some former schemas that
+         * writers may no longer use, so rows in one of those are refused here, unless they repeat a stored batch.
+         */
+        private void storeUnlessOutdated() {
             LogRecord.Append sent = record();
             Optional<Outcome.Refused> outdated = sent.rows() > 0 && RowChecker.isJudgedByItsSchema(call)
                     ? tablet().formerSchemas().refusalForNewRows(sent.schemaId())

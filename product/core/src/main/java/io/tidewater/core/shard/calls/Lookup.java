@@ -10,7 +10,10 @@ import io.tidewater.core.shard.state.Tablet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Finds tablets for requests, so that no answer about "now" rests on a stale owner's state (rule R6). */
+/**
+ * Finds the tablet that a request names. A node may have lost the shard without knowing, so before it answers a read, or says that a
+ * table is missing, it proves that it is still the owner (rule R6).
+ */
 public final class Lookup {
     private final ShardContext context;
     private final DefinitionPropagator propagator;

@@ -21,10 +21,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The first step of a checkpoint. A home seals its table's other tablets beside its own, since a client learns of them only from the
- * home's answer and would seal them a log write later. It then holds the answer until that has the whole ticket and a receipt for it, which
- * spares the job a watch, and the log the write that would prove the watch (rule R6). A table of one tablet has no others, and is
- * treated no differently. Runs on the loop.
+ * Serves the first call of a checkpoint, which seals the table's open generations. docs/checkpoint.md describes the whole path.
+ *
+ * <p>The home seals the table's other tablets too. A client learns of them only from the home's answer, so it would seal them one
+ * log write later. The home then holds its answer until it has the whole ticket and a receipt that covers it. That saves the job a
+ * watch, and the log the write that a watch needs as proof of ownership (rule R6). A table of one tablet takes the same steps. Runs
+ * on the loop.
  */
 public final class Seals {
     /**

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Logs removals and creations so that no dropped table is made again, however late a copy of its creation comes. It would
- * get the folder that is waiting to be deleted. A manifest holds only the newest tombstones, so each is stored as an object
+ * get the folder that is waiting to be deleted. A shard's state holds only the newest tombstones, so each is stored as an object
  * before a removal can push it out. Runs on the loop.
  */
 public final class Tombstones {
@@ -42,7 +42,7 @@ public final class Tombstones {
                 .whenComplete((_, _) -> removing--);
     }
 
-    /** The record itself is refused by a tombstone that the manifest holds when it is applied. */
+    /** The record itself is refused by a tombstone that the shard's state holds when it is applied. */
     public CompletableFuture<Void> commit(LogRecord.Create create) {
         String id = create.definition().id();
         if (state.hasTombstone(id)) {

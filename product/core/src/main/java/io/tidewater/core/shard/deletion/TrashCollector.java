@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Deletes what the log has let go of, after a waiting period for readers' sake. Garbage stays garbage unless the log is wound back, which a list's permit
  * guards against, so the waiting
- * is done in trash objects rather than in the manifest, and even a node that has lost its claim may empty them.
+ * is done in trash objects rather than in the shard's state, and even a node that has lost its claim may empty them.
  */
 public final class TrashCollector {
     private static final int AT_ONCE = 100;

@@ -31,8 +31,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a shard's appends into the node's memory. One that finds no room waits in a line, and so does an ask for credit,
- * whose rows stay with the client. A tablet has one line for each token. Lines take turns, and so do a line's streams. Runs on the loop.
+ * Lets a shard's appends into the node's memory. An append that finds no room waits in a queue. So does a request for credit, whose
+ * rows stay with the client meanwhile. A tablet has one queue for each access token that writes to it. The queues take turns, and so
+ * do the streams within a queue, so that one writer's flood does not hold up the others. Runs on the loop.
  */
 public final class Admission {
     /** A backfill waits all the time, briefly, and that is no problem. */

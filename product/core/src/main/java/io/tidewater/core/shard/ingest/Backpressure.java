@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the node what rows the shard holds, and says when one of its tablets must take no more. Runs on the loop. */
 public final class Backpressure {
-    /** Merges wait in the manifest while their base table cannot be moved. */
+    /** Merges wait in the shard's state while their base table cannot be moved. */
     private static final int MOST_UNPUBLISHED_MERGES = 1000;
 
     /** Each token may add this fraction of a tablet's room once that is full, so that one token's flood shuts no other out. */

@@ -6,7 +6,7 @@ import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the node's copies of a shard's schemas in step with its manifest. Runs on the loop. */
+/** Keeps the node's copies of a shard's schemas in step with its state. Runs on the loop. */
 public final class SchemaFeed {
     private final ShardState state;
     private final SchemaCache cache;
@@ -26,7 +26,7 @@ public final class SchemaFeed {
         }
     }
 
-    /** What the manifest would find under that name, if it was this shard that made the tablet known. */
+    /** What the shard's state would find under that name, if it was this shard that made the tablet known. */
     public @Nullable Tablet tabletOf(@Nullable KnownTablet known) {
         return known != null && cache.stateOf(known) instanceof Tablet tablet && !tablet.isDropped() ? tablet : null;
     }

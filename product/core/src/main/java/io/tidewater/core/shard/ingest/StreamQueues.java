@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each stream's appends in order on their way from a shard's door to its log. A stream has one queue, and every append in it
+ * Keeps each stream's appends in order on their way from their arrival at a shard to its log. A stream has one queue, and every append in it
  * goes through the same {@link State states}. One rule keeps the order: an append enters a state only once the append ahead of it
  * has. So the batches of a stream are checked and uploaded side by side, and still reach the log in the order in which they came.
  *

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps at most one pass going for each of a shard's tablets that has sealed generations, and sends what they commit
- * on to the base table. All that it knows is a hint: a new owner works it out again from the manifest.
+ * on to the base table. All that it knows is a hint: a new owner works it out again from the shard's state.
  */
 public final class Merger {
     /** About how fast one pass gets through its rows, uploads included, while a burst shares the cores. */

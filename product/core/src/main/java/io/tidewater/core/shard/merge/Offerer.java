@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps offering the merges of tablets away from home until their base tables hold them, and then retires them. */
+/**
+ * Sends a tablet's merges to its table's home, which alone can publish them. It keeps offering them until the base table holds them,
+ * and then retires them.
+ */
 final class Offerer {
     private final ShardContext context;
     private final Demands demands;

@@ -33,7 +33,7 @@ public final class Agenda {
     }
 
     /**
-     * Shows the tablets to {@code look}, in the manifest's order. It gives the wall time of each one's next look. A tablet
+     * Shows the tablets to {@code look}, in the order of the shard's state. It gives the wall time of each one's next look. A tablet
      * that has been removed is shown one last time. If the clock has gone back, every time counts as come.
      */
     public void round(long nowMillis, ToLongFunction<Tablet> look) {

@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a whole cluster's manifests agree again after some have lost the end of their logs. It is the one change to a
- * manifest that is no record. Each tablet is fitted to facts of the others that repairing leaves alone, so it can be done
+ * Makes the states of a cluster's shards agree again after some have lost the end of their logs. It is the one change to a
+ * shard's state that is no record. Each tablet is fitted to facts of the others that repairing leaves alone, so it can be done
  * again when only some of its results were stored.
  */
 public final class Reconciler {

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The uploads that a manifest names, and without which a table cannot be read. A torn copy lacks the newest of them. */
+/** The uploads that a shard's state names, and without which a table cannot be read. A torn copy lacks the newest of them. */
 public final class ReferencedObjects {
     private ReferencedObjects() {}
 

@@ -327,7 +327,7 @@ public final class Tablet {
         place = placeInManifest;
     }
 
-    /** Whether its manifest has let go of it. A home stays for a while after its table is dropped. */
+    /** Whether the shard's state has let go of it. A home stays for a while after its table is dropped. */
     public boolean isRemoved() {
         return removed;
     }

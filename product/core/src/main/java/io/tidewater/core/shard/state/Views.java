@@ -14,7 +14,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A manifest's tablets as replies. They are true of the instant at which its last object was stored. */
+/** A shard's tablets as replies. They are true of the instant at which its last object was stored. */
 public final class Views {
     private final ShardState state;
     private final ObjectStore store;
