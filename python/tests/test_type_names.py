@@ -50,3 +50,20 @@ def test_a_nested_type_is_refused_as_text(tw: Client) -> None:
 
     with pytest.raises(TidewaterError, match="as an Arrow type"):
         tw.add_column(table, "tags", "list<string>")
+
+
+def test_a_schema_may_be_text_as_on_the_command_line(tw: Client) -> None:
+    columns = 'id long not null, "page url" string, tags list<struct<at timestamptz>>'
+
+    table = tw.create_table("names.text", columns, partition_by=["bucket(2, id)"])
+
+    tags = pa.list_(pa.field("element", pa.struct({"at": pa.timestamp("us", "UTC")})))
+    assert table.schema == pa.schema([pa.field("id", pa.int64(), False), ("page url", pa.string()), ("tags", tags)])
+
+
+@pytest.mark.parametrize(("columns", "why"), [("id lung", "lung"), ("", "expected"), ("a int, A int", "twice")])
+def test_a_mistake_in_that_text_is_named(tw: Client, columns: str, why: str) -> None:
+    with pytest.raises(TidewaterError, match=why) as refusal:
+        tw.create_table("names.mistaken", columns)
+
+    assert refusal.value.code == "bad_request"

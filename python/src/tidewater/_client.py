@@ -94,22 +94,24 @@ class Client:
     def create_table(
         self,
         table: str,
-        schema: pa.Schema | ArrowStream | None = None,
+        schema: str | pa.Schema | ArrowStream | None = None,
         *,
         like: str | None = None,
         tablets: int | None = None,
         partition_by: Sequence[str] | None = None,
         if_not_exists: bool = False,
     ) -> Table:
-        """`schema` is a frame or anything that `pyarrow.schema` takes. `partition_by` holds the like of "day(at)".
+        """`schema` is text such as "id long not null, url string", a frame, or anything that `pyarrow.schema` takes.
 
+        `partition_by` holds the like of "day(at)".
         `like` names a table whose columns and rules it takes, and its tablets and partitioning unless given others.
         With `if_not_exists`, a table that has the name is returned as it is.
         """
         if like is not None and schema is None:
             wanted = self._run(lambda router: Tables(router).model(like))
         elif like is None and schema is not None:
-            wanted = {"schema": _schema.from_arrow(schema_of(schema)), "tablets": 1, "partition_by": []}
+            columns = schema if isinstance(schema, str) else _schema.from_arrow(schema_of(schema))
+            wanted = {"schema": columns, "tablets": 1, "partition_by": []}
         else:
             raise TypeError("give either a schema or like=")
         if tablets is not None:

@@ -73,8 +73,6 @@ def schema_of(like: Any) -> pa.Schema:
     if hasattr(like, "__arrow_c_stream__"):
         given = pa.RecordBatchReader.from_stream(like).schema
         return pa.schema([field for field in given if not _UNNAMED_INDEX.fullmatch(field.name)])
-    if isinstance(like, str):
-        raise TypeError('a schema is a pyarrow.Schema, a frame, or a dict such as {"id": "int64", "url": "string"}')
     return pa.schema(like)
 
 

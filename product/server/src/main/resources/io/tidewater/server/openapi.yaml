@@ -704,7 +704,7 @@ components:
         history: {type: array, items: {type: object}, description: 'Set by a restore: the steps that follow the first schema, each with a schema or a change.'}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
-        schema: {$ref: '#/components/schemas/Schema'}
+        schema: {oneOf: [{$ref: '#/components/schemas/Schema'}, {type: string, description: 'Columns such as: id long not null, url string'}]}
         tablets: {type: integer, format: int32}
         partition_by: {type: array, items: {type: string}}
         rules: {type: object, description: The rules in the definition of the table that the schema was taken from.}

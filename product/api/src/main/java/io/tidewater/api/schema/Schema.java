@@ -37,9 +37,10 @@ public record Schema(List<Field> fields) {
         return of(SchemaSyntax.parseFields(columns));
     }
 
+    /** Reads Iceberg's schema JSON. It also takes a string for {@link #parse}, so that other clients need no parser. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static Schema fromJson(JsonNode json) {
-        return new Schema(SchemaJson.readFields(json, 0));
+        return json.isTextual() ? parse(json.textValue()) : new Schema(SchemaJson.readFields(json, 0));
     }
 
     @JsonValue
