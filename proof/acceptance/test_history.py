@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterator
 from decimal import Decimal
 from pathlib import Path
 
-import pyarrow as pa
 import pytest
 import read_with_spark
 import tidewater
@@ -217,11 +216,13 @@ def test_available_now_outlives_the_snapshot_that_it_began_at(
     outlive(forgetful, "history.now", 0, run)
 
 
-@pytest.mark.parametrize("restarted", [True, pytest.param(False, marks=known("Spark nulls what overflows"))])
-def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
-    usual: Cluster, spark: SparkSession, tmp_path: Path, restarted: bool
+@pytest.mark.parametrize("restarted", [True, pytest.param(False, marks=known("Spark keeps a stream's first schema"))])
+@pytest.mark.parametrize("change", ["widened", "optional"])
+def test_a_stream_gives_the_values_that_a_change_of_its_column_admits(
+    usual: Cluster, spark: SparkSession, tmp_path: Path, restarted: bool, change: str
 ) -> None:
-    table, prices = f"history.widened_{restarted}", [Decimal("1.00"), Decimal("1234567.89")]
+    table = f"history.{change}_{restarted}"
+    prices = [Decimal("1.00"), Decimal("1234567.89") if change == "widened" else None]
 
     def start() -> StreamingQuery:
         sink = spark.readStream.format("iceberg").load(f"usual.{table}").writeStream
@@ -229,17 +230,20 @@ def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
 
     with tidewater.connect(usual.env["TIDEWATER_URL"]) as client:
 
-        def store(price: Decimal) -> None:
+        def store(price: Decimal | None) -> None:
             with client.stream(table, "writer") as stream:
                 stream.append([{"price": price}])
             client.checkpoint(table)
 
-        client.create_table(table, {"price": pa.decimal128(5, 2)})
+        client.create_table(table, "price decimal(5,2)" if change == "widened" else "price long not null")
         store(prices[0])
         query = start()
         try:
             query.processAllAvailable()
-            client.widen_column(table, "price", "decimal(9,2)")
+            if change == "widened":
+                client.widen_column(table, "price", "decimal(9,2)")
+            else:
+                client.allow_null(table, "price")
             if restarted:
                 query.stop()
                 query = start()
@@ -251,7 +255,7 @@ def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
 
     found = {row.price for row in rows.json(str(tmp_path / "rows")).collect()}
     with the_fault():
-        assert None not in found
+        assert found != {prices[0], None if change == "widened" else 0}
     assert found == set(prices)
 
 

@@ -12,6 +12,10 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "allow-null",
         header = "Let a `not null` column hold nulls. It rewrites nothing, and cannot be undone.",
+        description = {
+            "Open a client's writers again before they send a null.",
+            "First stop any Spark stream that reads the table, or it reads a null number as 0."
+        },
         footer = "tidewater table allow-null web.clicks id")
 final class AllowNullCommand extends ClientAction {
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
