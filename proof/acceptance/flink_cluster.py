@@ -85,7 +85,7 @@ class Flink:
         jars = f"{classes}:{self.jars}:{ENGINES_JAR}:{self.directory / 'jobs.jar'}"
         files = [*sources.glob("flink/*.java"), *sources.glob("engine/*.java")]
         subprocess.run(
-            [JDK_17 / "bin/javac", "-proc:none", "-cp", f"{jars}:{checkout}/target/lib/*", "-d", classes, *files],
+            [JDK_17 / "bin/javac", "-proc:none", "-cp", f"{checkout}/target/lib/*:{jars}", "-d", classes, *files],
             check=True,
         )
         self._launch(checkout.name, "-cp", jars, "Jobs", piped=True)

@@ -78,10 +78,14 @@ public final class TidewaterSink<T>
 
     /** {@code toRow} gives a record's values by column name, as the Java client takes them. */
     public static <T> TidewaterSink<T> of(Map<String, String> options, SerializableFunction<T, Map<String, ?>> toRow) {
-        boolean cuts = isOn(CUT_NANOSECONDS, options);
         var others = new HashMap<>(options);
         others.remove(CUT_NANOSECONDS);
-        return new TidewaterSink<T>(others, () -> (names, bring) -> new ByName<>(names, bring, toRow, cuts), true);
+        if (!isOn(CUT_NANOSECONDS, options)) {
+            // A running job of the last release holds this lambda. Java finds it again only if it captures the same
+            // variables, and is the first of its kind here.
+            return new TidewaterSink<T>(others, () -> (names, bring) -> new ByName<>(names, bring, toRow, false), true);
+        }
+        return new TidewaterSink<T>(others, () -> (names, bring) -> new ByName<>(names, bring, toRow, true), true);
     }
 
     private static boolean isOn(String option, Map<String, String> options) {
