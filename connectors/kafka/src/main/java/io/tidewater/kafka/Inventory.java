@@ -1,13 +1,13 @@
 package io.tidewater.kafka;
 
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.client.AsyncTidewater;
+import io.tidewater.client.stream.StreamOptions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,12 +36,12 @@ final class Inventory {
     private final Routing routing;
     private final String progressPrefix;
 
-    /** Each table's cursors, by their streams' names. It is empty for a table that does not exist. */
+    /** Each table's cursors, by their streams' names. It is empty for a table that does not exist, or that the token may not see. */
     private final Map<TableName, Optional<NavigableMap<String, String>>> listed = new HashMap<>();
 
     private final Map<TableName, Map<TopicPartition, Progress>> progressByHome = new HashMap<>();
+    private final Map<TableName, Boolean> usable = new HashMap<>();
     private @Nullable List<TableName> possibleTables;
-    private @Nullable Boolean hasProgressTable;
 
     Inventory(AsyncTidewater client, SinkSettings settings) {
         this.client = client;
@@ -53,7 +53,7 @@ final class Inventory {
     /** Opens the partitions' progress, which fences any other task that has it. */
     Map<TopicPartition, ProgressStream> open(Collection<TopicPartition> partitions) {
         list(partitions.stream()
-                .flatMap(partition -> routing.tableOf(partition.topic()).stream())
+                .flatMap(partition -> settings.progressTablesFor(partition.topic()).stream())
                 .toList());
         var homes = new HashMap<TableName, CompletableFuture<TableDefinition>>();
         var opening = new HashMap<TopicPartition, CompletableFuture<ProgressStream>>();
@@ -69,44 +69,41 @@ final class Inventory {
         return opened;
     }
 
-    /** A token that may not create the progress table has the topic's own table hold the progress, which then stays there. */
+    /** The table that holds the partition's progress. It stays in the first one that the token could use. */
     private TableName homeOf(TopicPartition partition) {
-        Optional<TableName> own = routing.tableOf(partition.topic()).filter(this::exists);
-        if (own.isPresent() && progressIn(own.get()).containsKey(partition)) {
-            return own.get();
-        }
-        TableName shared = settings.progressTable();
-        return hasProgressTable()
-                ? shared
-                : own.orElseThrow(() -> new ConnectException("the sink keeps its progress in the table " + shared
-                        + ", which its token may not create or use. Have an admin run: tidewater table create " + shared
-                        + " --columns '" + COLUMNS + "'. Or name any table that the token may write to in "
+        List<TableName> homes = settings.progressTablesFor(partition.topic());
+        return homes.stream()
+                .filter(home -> progressIn(home).containsKey(partition))
+                .findFirst()
+                .or(() -> homes.stream().filter(home -> mayUse(home, partition)).findFirst())
+                .orElseThrow(() -> new ConnectException("the sink keeps its progress in the table " + homes.get(0)
+                        + ", which its token may not create or use. Have an admin run: tidewater table create "
+                        + homes.get(0) + " --columns '" + COLUMNS
+                        + "'. Or name any table that the token may write to in "
                         + SinkSettings.PROGRESS_TABLE));
     }
 
-    private boolean hasProgressTable() {
-        if (hasProgressTable == null) {
-            TableName table = settings.progressTable();
-            try {
-                if (!exists(table)) {
-                    Futures.await(client.tables()
-                            .unlessItExists(
-                                    table, () -> client.tables().create(table, Schema.parse(COLUMNS), 1, List.of())));
-                }
-                hasProgressTable = true;
-            } catch (TidewaterException e) {
-                if (e.code() != ErrorCode.FORBIDDEN) {
-                    throw e;
-                }
-                hasProgressTable = false;
-            }
+    /** Creates a missing table, unless it is the topic's own. Only opening a stream shows whether the token may write there. */
+    private boolean mayUse(TableName home, TopicPartition partition) {
+        if (!exists(home) && routing.tableOf(partition.topic()).equals(Optional.of(home))) {
+            return false;
         }
-        return hasProgressTable;
+        return usable.computeIfAbsent(home, table -> {
+            CompletableFuture<?> made = exists(table)
+                    ? Futures.done()
+                    : client.tables()
+                            .unlessItExists(
+                                    table, () -> client.tables().create(table, Schema.parse(COLUMNS), 1, List.of()));
+            return Futures.await(made.thenCompose(
+                            done -> client.streams().open(table, progressPrefix + partition, StreamOptions.defaults()))
+                    .thenApply(writer -> true)
+                    .exceptionallyCompose(Futures.on(ErrorCode.FORBIDDEN, () -> Futures.completed(false))));
+        });
     }
 
     /** The partitions that have progress in the progress table. */
     Collection<TopicPartition> partitions() {
-        return hasProgressTable() ? progressIn(settings.progressTable()).keySet() : List.of();
+        return progressIn(settings.progressTable()).keySet();
     }
 
     /** The progress of all partitions that share this one's home, though without all their tables. */
@@ -212,7 +209,8 @@ final class Inventory {
         return client.streams()
                 .list(table)
                 .thenApply(streams -> Optional.of(cursorsIn(streams)))
-                .exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_TABLE, () -> Futures.completed(Optional.empty())));
+                .exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_TABLE, () -> Futures.completed(Optional.empty())))
+                .exceptionallyCompose(Futures.on(ErrorCode.FORBIDDEN, () -> Futures.completed(Optional.empty())));
     }
 
     private static NavigableMap<String, String> cursorsIn(List<StreamState> streams) {

@@ -73,6 +73,9 @@ record OffsetChanges(Inventory inventory, Topics topics) {
                 known != null && known.move() == move && known.source().equals(source)
                         ? known
                         : Progress.beginningAt(source, move, Objects.requireNonNullElse(offset, 0L), Map.of());
+        if (offset == null && before.isFloorInDoubt() && before.floor() > earliest) {
+            throw Stops.cannotReset(partition, before.floor());
+        }
         long next = Math.max(earliest, Objects.requireNonNullElse(offset, before.floor()));
         // The operator accepts what the tables have lost by now, but nothing that they lose later.
         Map<TableName, Cursor> cursors =
@@ -82,6 +85,7 @@ record OffsetChanges(Inventory inventory, Topics topics) {
                 source,
                 move,
                 Math.max(earliest, Math.min(before.floor(), next)),
+                before.isFloorInDoubt() && next >= before.floor() && earliest < before.floor(),
                 Objects.requireNonNullElse(offset, Progress.NONE),
                 Place.at(next),
                 skipsUpTo(partition, before.at(before.place(), cursors), next, earliest),

@@ -45,7 +45,8 @@ final class OldCommit {
         });
         tables.values().removeIf(Cursor.NONE::equals);
         long floor = Math.min(start, place.passed().offset());
-        return new Progress(source, 0, floor, Progress.NONE, place, List.of(), tables);
+        boolean isFloorInDoubt = floor > 0 && !head[1].equals("MIRROR") && !head[1].equals("END");
+        return new Progress(source, 0, floor, isFloorInDoubt, Progress.NONE, place, List.of(), tables);
     }
 
     /** Whether a cursor is that release's note of where a mirror took over. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * lost records. Where that could lose or double a record, it {@linkplain Stops stops} the task. It blocks.
  */
 record Placement(Inventory inventory, Topics topics) {
+    private static final String COMPACTED = "compaction may have removed some";
+
     /**
      * What Kafka says of a partition.
      *
@@ -27,6 +29,7 @@ record Placement(Inventory inventory, Topics topics) {
             Progress stored = stream.found();
             Progress progress = stored == null ? begin(partition, seen) : carryOn(partition, seen.source(), stored);
             requireExplained(partition, seen.commit(), progress);
+            requireUncompacted(partition, seen.commit(), progress);
             starts.put(partition, findLosses(partition, stream, progress));
         });
         return starts;
@@ -75,6 +78,17 @@ record Placement(Inventory inventory, Topics topics) {
         }
     }
 
+    /** The progress is saved before each commit. So a commit beyond it shows that it was restored, along with the tables. */
+    private void requireUncompacted(TopicPartition partition, @Nullable OffsetAndMetadata commit, Progress progress) {
+        long next = progress.reached().offset();
+        if (commit != null
+                && commit.offset() > next
+                && commit.metadata().equals(progress.source().signature())
+                && topics.mayBeCompacted(partition.topic())) {
+            throw Stops.cannotRefill(partition, "Tidewater", next, COMPACTED, next);
+        }
+    }
+
     private Bookmark findLosses(TopicPartition partition, ProgressStream stream, Progress progress) {
         var lowered = new HashMap<TableName, Cursor>();
         var refills = new HashMap<TableName, Cursor>();
@@ -108,7 +122,7 @@ record Placement(Inventory inventory, Topics topics) {
                     partition, table, from, "the connector began on this topic after that", progress.floor());
         }
         if (topics.mayBeCompacted(partition.topic())) {
-            throw Stops.cannotRefill(partition, table, from, "compaction may have removed some", from);
+            throw Stops.cannotRefill(partition, table, from, COMPACTED, from);
         }
         return new Place(from, new Cursor(from, present.epoch()));
     }

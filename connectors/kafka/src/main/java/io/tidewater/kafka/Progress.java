@@ -11,6 +11,7 @@ import java.util.Map;
  * @param move counts the connector's moves from one Kafka cluster to another
  * @param floor where the connector began on this topic. Earlier records may be stored from another topic, so neither a reset nor a
  *     refill goes back past it
+ * @param isFloorInDoubt release 0.4 began at the floor for a reason that it did not note: a skip, an upgrade or a move
  * @param setTo the offset that an operator last set, which Connect then commits without the sink's signature, or else {@link #NONE}
  * @param place every record before it has been stored, refused or skipped
  * @param skips the records that an operator has skipped, which a refill leaves out too
@@ -18,14 +19,21 @@ import java.util.Map;
  *     cursor alone would not show that, since the later records may all have gone to other tables
  */
 record Progress(
-        Source source, int move, long floor, long setTo, Place place, List<Skip> skips, Map<TableName, Cursor> tables) {
+        Source source,
+        int move,
+        long floor,
+        boolean isFloorInDoubt,
+        long setTo,
+        Place place,
+        List<Skip> skips,
+        Map<TableName, Cursor> tables) {
     static final long NONE = -1;
 
     record Skip(long from, long to) {}
 
     /** With {@link #NONE} as the offset, it begins at the first record that Kafka has. The first seek finds out which that is. */
     static Progress beginningAt(Source source, int move, long offset, Map<TableName, Cursor> tables) {
-        return new Progress(source, move, offset, NONE, Place.at(Math.max(0, offset)), List.of(), tables);
+        return new Progress(source, move, offset, false, NONE, Place.at(Math.max(0, offset)), List.of(), tables);
     }
 
     boolean hasBegun() {
@@ -53,7 +61,7 @@ record Progress(
     Progress at(Place next, Map<TableName, Cursor> newer) {
         var all = new LinkedHashMap<>(tables);
         all.putAll(newer);
-        return new Progress(source, move, floor, setTo, next, skips, all);
+        return new Progress(source, move, floor, isFloorInDoubt, setTo, next, skips, all);
     }
 
     Progress withoutSkipsFrom(long offset) {
@@ -61,6 +69,6 @@ record Progress(
                 .filter(skip -> skip.from() < offset)
                 .map(skip -> new Skip(skip.from(), Math.min(skip.to(), offset)))
                 .toList();
-        return new Progress(source, move, floor, setTo, place, kept, tables);
+        return new Progress(source, move, floor, isFloorInDoubt, setTo, place, kept, tables);
     }
 }

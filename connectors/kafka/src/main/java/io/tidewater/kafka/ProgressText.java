@@ -41,7 +41,8 @@ final class ProgressText {
         }
         var head = new StringBuilder("next=" + progress.place().offset() + " last="
                 + progress.place().last());
-        head.append(" floor=" + progress.floor() + " set=" + progress.setTo());
+        head.append(" floor=" + progress.floor() + (progress.isFloorInDoubt() ? " doubt=floor" : "") + " set="
+                + progress.setTo());
         progress.skips().forEach(skip -> head.append(" skip=" + skip.from() + "-" + skip.to()));
         head.append(" cluster=" + progress.source().cluster() + " topic="
                 + progress.source().topicId());
@@ -60,6 +61,7 @@ final class ProgressText {
                 new Source(words.get("cluster"), Uuid.fromString(words.get("topic"))),
                 Integer.parseInt(words.get("move")),
                 Long.parseLong(words.get("floor")),
+                words.others.containsKey("doubt"),
                 Long.parseLong(words.get("set")),
                 new Place(Long.parseLong(words.get("next")), Cursor.parse(words.get("last"))),
                 words.skips,
@@ -69,7 +71,7 @@ final class ProgressText {
     private static final class Words {
         final List<Progress.Skip> skips = new ArrayList<>();
         final Map<TableName, Cursor> tables = new LinkedHashMap<>();
-        private final Map<String, String> others = new HashMap<>();
+        final Map<String, String> others = new HashMap<>();
 
         Words(String text) {
             for (String word : text.split(" ", -1)) {

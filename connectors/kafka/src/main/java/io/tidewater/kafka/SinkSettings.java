@@ -41,6 +41,7 @@ final class SinkSettings extends AbstractConfig {
     private static final String TABLETS = "tidewater.create.tablets";
     static final String CUT_NANOSECONDS = "tidewater.cut.nanoseconds";
     private static final String FLUSH_MILLIS = "tidewater.flush.ms";
+    private static final String DEFAULT_PROGRESS_NAME = "kafka_progress";
 
     SinkSettings(Map<String, String> given) {
         super(definition(), given, false);
@@ -207,8 +208,17 @@ final class SinkSettings extends AbstractConfig {
 
     TableName progressTable() {
         return text(PROGRESS_TABLE).isEmpty()
-                ? new TableName(routing().namespace().orElse("kafka"), "kafka_progress")
+                ? new TableName(routing().namespace().orElse("kafka"), DEFAULT_PROGRESS_NAME)
                 : TableName.parse(text(PROGRESS_TABLE));
+    }
+
+    /** The tables that may hold a topic's progress, best first. The later ones serve a token that has few rights. */
+    List<TableName> progressTablesFor(String topic) {
+        return routing()
+                .tableOf(topic)
+                .filter(own -> text(PROGRESS_TABLE).isEmpty())
+                .map(own -> List.of(progressTable(), new TableName(own.namespace(), DEFAULT_PROGRESS_NAME), own))
+                .orElse(List.of(progressTable()));
     }
 
     /** The stream that takes a partition's records in each table. */

@@ -31,20 +31,30 @@ final class Stops {
 
     static ConnectException lostProgress(TopicPartition partition, OffsetAndMetadata commit) {
         return new ConnectException("Tidewater has no progress for " + partition + ", though the sink has committed the"
-                + " offset " + commit.offset() + ", as after a drop or a restore of its progress table. " + setTo(0)
-                + " to store whatever the tables lack, or to where the connector last moved to a mirror");
+                + " offset " + commit.offset()
+                + ". Its progress table may have been dropped or restored, or the settings"
+                + " may now name another. " + setTo(0) + " to store whatever the tables lack (or to where the connector"
+                + " last moved to a mirror), or to " + commit.offset() + " to go on where the sink stood");
     }
 
     static ConnectException lostStream(TopicPartition partition, TableName table, Progress progress) {
-        return new ConnectException(table + " had records of " + partition
-                + ", but no longer has the stream that counted"
-                + " them, as after a drop or a restore. " + setTo(progress.floor()) + " to store them again, or to "
+        String start = progress.isFloorInDoubt()
+                ? "0 (or " + progress.floor() + " if the connector moved to a mirror there)"
+                : Long.toString(progress.floor());
+        return new ConnectException(table + " had records of " + partition + ", but no longer has the stream that"
+                + " counted them, as after a drop or a restore. " + setTo(start) + " to store them again, or to "
                 + progress.reached().offset() + " to go on without them");
     }
 
-    /** @param next the first offset from which the table can safely be given records */
-    static ConnectException cannotRefill(TopicPartition partition, TableName table, long from, String why, long next) {
-        return new ConnectException(table + " has lost its records of " + partition + " from offset " + from + " on, as"
+    static ConnectException cannotReset(TopicPartition partition, long floor) {
+        return new ConnectException("release 0.4 read " + partition + " from offset " + floor + " on, and did not note"
+                + " whether the earlier records are a mirror's copies of stored ones, so the sink cannot reset it. "
+                + setTo(0) + " to store whatever the tables lack, or to " + floor + " if they are such copies");
+    }
+
+    /** @param next the first offset from which the tables can safely be given records */
+    static ConnectException cannotRefill(TopicPartition partition, Object loser, long from, String why, long next) {
+        return new ConnectException(loser + " has lost its records of " + partition + " from offset " + from + " on, as"
                 + " in a restore, and " + why + ". " + setTo(next) + " to go on with those that Kafka has from there");
     }
 

@@ -367,6 +367,8 @@ class ConnectLoopTest {
                     offsetReset,
                     "tidewater.url",
                     node.address(),
+                    SinkSettings.TOKEN,
+                    TestNode.ADMIN,
                     "tidewater.kafka.bootstrap.servers",
                     "unused",
                     "tidewater.table",

@@ -49,6 +49,9 @@ final class FakeTopic implements Topics {
     /** By the converter or a transform. */
     final Set<Long> refused = new HashSet<>();
 
+    /** The name that the sink sees after the transforms. */
+    String renamed;
+
     boolean hasId = true;
     long openTransaction = Long.MAX_VALUE;
     int leaderEpoch;
@@ -56,6 +59,7 @@ final class FakeTopic implements Topics {
 
     FakeTopic(String name) {
         partition = new TopicPartition(name, 0);
+        renamed = name;
     }
 
     void write(Object value) {
@@ -77,7 +81,8 @@ final class FakeTopic implements Topics {
                 bytes,
                 new RecordHeaders(),
                 Optional.of(leaderEpoch));
-        var converted = new SinkRecord(partition.topic(), 0, null, null, schema, value, end);
+        var converted = new SinkRecord(partition.topic(), 0, null, null, schema, value, end)
+                .newRecord(renamed, 0, null, null, schema, value, null);
         records.put(end++, new InternalSinkRecord(new ProcessingContext<>(original), converted));
     }
 

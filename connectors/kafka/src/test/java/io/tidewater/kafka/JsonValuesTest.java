@@ -158,11 +158,18 @@ class JsonValuesTest {
         var worker = new FakeWorker(
                 topic,
                 Map.of(
-                        "tidewater.url", node.address(),
-                        "tidewater.kafka.bootstrap.servers", "unused",
-                        "tidewater.table", sunk,
-                        "errors.tolerance", "all",
-                        "errors.deadletterqueue.topic.name", "bad"));
+                        "tidewater.url",
+                        node.address(),
+                        SinkSettings.TOKEN,
+                        TestNode.ADMIN,
+                        "tidewater.kafka.bootstrap.servers",
+                        "unused",
+                        "tidewater.table",
+                        sunk,
+                        "errors.tolerance",
+                        "all",
+                        "errors.deadletterqueue.topic.name",
+                        "bad"));
         worker.catchUp().kill();
         return worker.deadLetters;
     }
@@ -174,6 +181,7 @@ class JsonValuesTest {
     /** Repeats a request that the node was too busy for. */
     private static String post(String path, String body) throws Exception {
         var request = HttpRequest.newBuilder(URI.create(node.address() + "/v1/tables/" + path))
+                .header("Authorization", "Bearer " + TestNode.ADMIN)
                 .header("Idempotency-Key", UUID.randomUUID().toString())
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();

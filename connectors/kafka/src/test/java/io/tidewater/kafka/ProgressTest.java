@@ -644,6 +644,84 @@ class ProgressTest extends SinkScenarios {
         assertThat(ids(table)).isEqualTo(upTo(6));
     }
 
+    @Test
+    void aRestoreOfTheProgressTooStopsEveryTaskIfCompactionMayHaveRemovedRecords() {
+        topic.compacted = true;
+        topic.writeIds(0, 2);
+        worker().catchUp();
+        List<Runnable> restores = List.of(node.backUp(table), node.backUp(namespace + ".kafka_progress"));
+        topic.writeIds(2, 5);
+        worker().catchUp();
+        topic.records.remove(2L);
+        restores.forEach(Runnable::run);
+        assertThatEveryTaskStops("compaction may");
+
+        setOffset(2);
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 1L, 3L, 4L);
+    }
+
+    @Test
+    void aTokenForOneNamespaceKeepsTheProgressThere() {
+        topic = new FakeTopic("owned.clicks");
+        topic.writeIds(0, 2);
+
+        worker("tidewater.table=${topic}", "tidewater.token=" + TestNode.OWNER).catchUp();
+
+        assertThat(ids("owned.clicks")).isEqualTo(upTo(2));
+        assertThat(client.listStreams("owned.kafka_progress")).isNotEmpty();
+    }
+
+    @Test
+    void aProgressTableThatTheTokenMayOnlyReadIsPassedOver() {
+        client.createTable("kafka.kafka_progress", "unused string");
+        client.createTable("written.clicks", "id long");
+        topic = new FakeTopic("written.clicks");
+        topic.writeIds(0, 2);
+
+        worker("tidewater.table=${topic}", "tidewater.token=" + TestNode.WRITER).catchUp();
+
+        assertThat(ids("written.clicks")).isEqualTo(upTo(2));
+    }
+
+    @Test
+    void aTopicThatATransformRenamesNeedsNoRightToTheTableOfItsFirstName() {
+        topic = new FakeTopic("prod.views");
+        topic.renamed = "owned.views";
+        topic.writeIds(0, 2);
+
+        worker(
+                        "tidewater.table=${topic}",
+                        "transforms=rename",
+                        "tidewater.token=" + TestNode.OWNER,
+                        "tidewater.progress.table=owned.progress")
+                .catchUp();
+
+        assertThat(ids("owned.views")).isEqualTo(upTo(2));
+    }
+
+    @Test
+    void aSecondConnectorOfOneNameUsesTheProgressTableThatItNames() {
+        client.createTable("written.twins", "id long");
+        client.createTable("written.second", "unused string");
+        String route = "tidewater.table=written.twins";
+        String token = "tidewater.token=" + TestNode.WRITER;
+        topic = new FakeTopic("twins");
+        topic.writeIds(0, 2);
+        worker(route, token).catchUp();
+        moveToAMirror("twins");
+        topic.writeIds(2, 4);
+        assertThatEveryTaskStops("give it its own", route, token);
+
+        String[] own = {route, token, "tidewater.progress.table=written.second"};
+        setOffset(0, own);
+        worker(own).catchUp();
+
+        assertThat(ids("written.twins")).isEqualTo(upTo(4));
+        assertThat(client.listStreams("written.second")).isNotEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"clicks, false, false", "clicks, true, false", "clicks, true, true", "first.clicks, false, true"})
     void aMirrorStopsEveryTaskUntilTheOffsetIsSetAndNoResetGoesBackPastThat(
@@ -779,6 +857,23 @@ class ProgressTest extends SinkScenarios {
         reset();
         worker().catchUp();
 
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CHOSEN", "OLD_COMMIT"})
+    void aResetIsRefusedIfTheLastReleaseDidNotNoteWhatCameBeforeItsStart(String origin) {
+        topic.writeIds(0, 5);
+        storeAsTheLastRelease(table, 3, "3@0");
+        commitAsTheLastRelease(3, "0;" + origin + ";3;3;0;id");
+        worker().catchUp();
+        client.dropTable(table);
+
+        assertThatThrownBy(this::reset).hasMessageContaining("offset to 0 to store whatever the tables lack, or to 3");
+
+        setOffset(0);
+        reset();
+        worker().catchUp();
         assertThat(ids(table)).isEqualTo(upTo(5));
     }
 

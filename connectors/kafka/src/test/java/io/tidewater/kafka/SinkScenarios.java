@@ -56,6 +56,8 @@ abstract class SinkScenarios {
                 "web",
                 "tidewater.url",
                 node.address(),
+                SinkSettings.TOKEN,
+                TestNode.ADMIN,
                 "tidewater.kafka.bootstrap.servers",
                 "unused",
                 "tidewater.table",

@@ -12,18 +12,30 @@ import io.tidewater.server.settings.ServerSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
 /** A real node in this process, with its blob service and a client. */
 record TestNode(BlobServer blob, NodeServer server, Tidewater client) implements AutoCloseable {
+    static final String ADMIN = "admin-0123456789abcdef";
+
+    /** It may do anything in the namespace {@code owned}, and nothing elsewhere. */
+    static final String OWNER = "owner-0123456789abcdef";
+
+    /** It may write in the namespace {@code written}, and read everywhere. */
+    static final String WRITER = "write-0123456789abcdef";
+
     static TestNode start(Path dir) throws IOException {
         System.setProperty("aws.accessKeyId", "acceptance");
         System.setProperty("aws.secretAccessKey", "not-a-secret");
         var blob = BlobServer.start(
                 dir.resolve("blob"), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Profile.NONE, null);
+        String tokens = "node * node-0123456789abcdef\nadmin * %s\nadmin owned %s\nwrite written %3$s\nread * %3$s\n"
+                .formatted(ADMIN, OWNER, WRITER);
         var flags = Map.of(
+                "tokens-file", Files.writeString(dir.resolve("tokens"), tokens).toString(),
                 "store", "s3://lake/kafka",
                 "endpoint", blob.endpoint().toString(),
                 "listen", "127.0.0.1:0",
@@ -35,7 +47,10 @@ record TestNode(BlobServer blob, NodeServer server, Tidewater client) implements
         return new TestNode(
                 blob,
                 server,
-                Tidewater.builder(server.address()).connectTimeout(null).build());
+                Tidewater.builder(server.address())
+                        .token(ADMIN)
+                        .connectTimeout(null)
+                        .build());
     }
 
     String address() {
