@@ -1,4 +1,4 @@
-"""The fixtures of a cluster on several buckets, and of one that has accepted a loss.
+"""The fixtures of a cluster on several buckets, of one that has accepted a loss, and of a stream's hashed batches.
 
 `python spread_fixture.py FOLDER [LAUNCHER]` writes one. The folder's name says which kind.
 """
@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -26,6 +26,9 @@ CHECKPOINTED_FIRST, CHECKPOINTED_AFTER_ADDING, MERGED_WITHOUT_A_VERSION, UNMERGE
 
 # With two tablets the first goes to the table's home, and the second does not.
 AT_HOME, AWAY = "job-2", "job-0"
+
+Notes = Sequence[str | None]
+HASHED: Notes = ("a", "b", None, "c", "d", "e", "f", "g")
 
 
 def rows_of(table: str, stage: int) -> list[dict[str, Any]]:
@@ -75,6 +78,21 @@ def write_mended(cluster: FrailCluster) -> None:
     command(cluster, "accept-loss", "--yes")
     start_node(cluster, *NO_PACKS)
     Writer(cluster, AT_HOME).append("after the loss")
+    cluster.kill_nodes()
+
+
+def send_hashed(cluster: FrailCluster, job: Writer, start: int, end: int, notes: Notes = HASHED) -> str | None:
+    """Appends the rows at these offsets, and gives the code of the refusal, if any."""
+    rows = "\n".join(json.dumps({"id": at, "note": notes[at]}) for at in range(start, end))
+    return post(cluster, f"{job.path}/append?handle={job.handle}&offset={start}", rows.encode()).get("code")
+
+
+def write_hashed(cluster: FrailCluster) -> None:
+    """Three batches that are only in the log. The second begins with a row that has no text."""
+    start_node(cluster, *NO_PACKS)
+    command(cluster, "table", "create", TABLE, "--columns", "id long, note string", "--url", cluster.urls[0])
+    job = Writer(cluster)
+    assert [send_hashed(cluster, job, start, start + 2) for start in (0, 2, 4)] == [None] * 3
     cluster.kill_nodes()
 
 
@@ -135,4 +153,5 @@ def save(folder: Path, write: Callable[[FrailCluster], None], launcher: str = LA
 
 if __name__ == "__main__":
     target = Path(sys.argv[1])
-    save(target, {"spread": write_spread, "mended": write_mended}[target.name.partition("-")[0]], *sys.argv[2:])
+    writers = {"spread": write_spread, "mended": write_mended, "hashed": write_hashed}
+    save(target, writers[target.name.partition("-")[0]], *sys.argv[2:])

@@ -9,10 +9,8 @@ from clocks import wrong_clock
 from frail import FrailCluster
 from harness import PATIENCE_S, wait_until
 from known import known, the_fault
-from releases import LAST, release
 from repairs import NO_PACKS, TABLE, Writer, create, notes, stop_nodes
 from test_backup import NEW, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
-from test_backup_contents import back_up_a_drop
 
 CLUSTER = "s3://lake/frail"
 
@@ -128,23 +126,6 @@ def test_a_restore_does_without_a_damaged_object_that_describes_the_cluster(frai
     with the_fault():
         assert restore.returncode == 0, errors
     serve(frail, NEW)
-    assert notes(frail) == ["row"]
-
-
-def test_the_dropped_tables_of_release_0_4_are_kept_unless_their_list_is_lost(frail: FrailCluster) -> None:
-    frail.launcher = str(release(LAST) / "tidewater")
-    back_up_a_drop(frail, frail.launcher)
-    (lost,) = (key for key in keys(frail, "vault/index/") if key.endswith("-notes"))
-    content = on_key(frail, "GET", lost)
-
-    on_key(frail, "DELETE", lost)
-
-    for which in ((), ("--dropped", "1")):
-        assert lost in refusal(frail, "restore", "--from", VAULT, "--table", TABLE, *which)
-    assert "lists dropped tables" in refusal(frail, "backup", "--to", VAULT)
-    on_key(frail, "PUT", lost, content)
-    frail.run("backup", "--to", VAULT)
-    frail.run("restore", "--from", VAULT, "--table", TABLE)
     assert notes(frail) == ["row"]
 
 

@@ -1,5 +1,6 @@
 """Every release opens, whole, the transactions, posts, rules and backups that an earlier one stored."""
 
+import json
 from pathlib import Path
 from urllib.error import HTTPError
 
@@ -10,6 +11,7 @@ import features_fixture as fixture
 from features_fixture import ADOPTED, CHANGED, POSTED, RESULTS, ROWS, STAGED
 from frail import FrailCluster
 from harness import ROOT
+from repairs import post
 from spread_fixture import upload
 
 NEW_CLUSTER, NEW_BACKUP = "s3://lake/new", "s3://lake/new-vault"
@@ -74,8 +76,20 @@ def assert_opens_whole(frail: FrailCluster, store: str, stored: str) -> None:
         assert read.sort_by("id").to_pylist() == expected.get(table, [*rows, later])
 
 
+def assert_knows_a_stored_commit_when_it_is_repeated(frail: FrailCluster) -> None:
+    """Level 4 changed how rows are hashed. The handle is the one that the fixture's writer had."""
+    table_id = frail.call({"op": "describe_table", "table": POSTED})["definition"]["id"]
+    (job,) = frail.call({"op": "list_transactions", "table": POSTED})["transactions"]
+    commit = f"{POSTED}/transactions/job/commit?handle={table_id}.{job['token']}.1.s0&cursor=committed"
+    row = ROWS[POSTED][2]
+    answers = [post(frail, commit, json.dumps(each).encode()).get("code") for each in (row, {**row, "note": "other"})]
+    assert answers == [None, "commit_conflict"]
+    assert frail.count(POSTED) == len(ROWS[POSTED]) + 1
+
+
 def test_the_cluster_opens_whole(frail: FrailCluster, stored: str) -> None:
     assert_opens_whole(frail, fixture.CLUSTER, stored)
+    assert_knows_a_stored_commit_when_it_is_repeated(frail)
 
 
 def test_the_restored_cluster_is_backed_up_and_opens_whole(frail: FrailCluster, stored: str) -> None:

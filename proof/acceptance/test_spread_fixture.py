@@ -9,7 +9,7 @@ import tidewater
 from frail import FrailCluster
 from harness import ROOT
 from repairs import NO_PACKS, TABLE, Writer, notes, post
-from spread_fixture import AT_HOME, AWAY, STORE, TABLES, UNMERGED, rows_of, upload
+from spread_fixture import AT_HOME, AWAY, HASHED, STORE, TABLES, UNMERGED, rows_of, send_hashed, upload
 
 
 @pytest.mark.parametrize("folder", sorted((ROOT / "proof/fixtures").glob("spread-*")), ids=lambda folder: folder.name)
@@ -81,3 +81,18 @@ def test_batches_that_format_3_stored_are_told_from_other_rows_beside_newer_ones
     assert send(1, "after the loss", "now") == "commit_forgotten"
     assert send(1, "after the loss", "other") == "offset_overlap"
     assert notes(frail) == ["after the loss", AWAY, AT_HOME, "now"]
+
+
+def test_a_batch_of_format_3_is_known_though_its_first_row_hashes_alike_at_every_level(frail: FrailCluster):
+    upload(ROOT / "proof/fixtures/hashed-3", frail)
+    del frail.urls[1]
+    frail.start_nodes(*NO_PACKS)
+    job = Writer(frail)
+    assert send_hashed(frail, job, 6, 8) is None
+
+    repeated = [send_hashed(frail, job, *span) for span in ((0, 2), (2, 4), (4, 8))]
+    others = [send_hashed(frail, job, *span, [*HASHED[:3], "other", "other", *HASHED[5:]]) for span in ((2, 4), (4, 8))]
+
+    assert repeated == [None, None, "commit_forgotten"]
+    assert others == ["commit_forgotten", "offset_overlap"]
+    assert frail.count(TABLE) == len(HASHED)

@@ -129,6 +129,17 @@ class CopiedBucketTest {
         usual.admit("");
     }
 
+    /** Release 0.4 stored these names. With any other, every cluster of several buckets would be refused as a copy. */
+    @Test
+    void theNameOfAnEndpointsRecordIsFixed() {
+        List<Optional<URI>> endpoints = List.of(
+                Optional.of(URI.create("http://a.invalid:9000")),
+                Optional.of(URI.create("https://b.invalid/")),
+                Optional.empty());
+
+        assertThat(new Endpoints(live, endpoints::get).name()).isEqualTo("f24bc6d7-762aa65f-d41d8cd9");
+    }
+
     private static IntFunction<Optional<URI>> at(String... hosts) {
         return number -> Optional.of(URI.create("http://" + hosts[number] + ".invalid"));
     }
