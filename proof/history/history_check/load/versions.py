@@ -15,6 +15,7 @@ from history_check.record import NO_REPLY, OLD_FILES, UNREADABLE, Json
 
 Summarizer = Callable[[Any], list[list[int]]]  # of an Arrow table
 NEVER_SENT = {"long": 0, "string": "'never'", "date": "'2999-01-01'", "timestamp": "'2999-01-01T00:00:00'"}
+NEARLY = 1e-10  # a double can tell it from nothing beside the load's values, and a float cannot
 
 
 def _by_row(rows: Any) -> list[list[int]]:
@@ -86,6 +87,28 @@ def _rows(location: str, properties: dict[str, str], summarizer: Summarizer) -> 
 
 
 def _misreading(table: Any, rows: Any) -> str | None:
+    return _misreading_of_widened(table, rows) or _misreading_of_added(table, rows)
+
+
+def _misreading_of_widened(table: Any, rows: Any) -> str | None:
+    """PyIceberg rounds a filter's values to a file's narrower type, so a small range around a float misses it."""
+    types = {(each.field_id, str(each.field_type)) for schema in table.schemas().values() for each in schema.fields}
+    for column in table.schema().fields:
+        if str(column.field_type) == "double" and (column.field_id, "float") in types:
+            # The load sends eighths to a float, and almost never to a double.
+            floats = [
+                each for each in rows[column.name].to_pylist() if each and abs(each) <= 1000 and each * 8 % 1 == 0
+            ]
+            if floats:
+                value = random.choice(floats)
+                near = f"{column.name} > {value - NEARLY:.12f} and {column.name} < {value + NEARLY:.12f}"
+                found, wanted = len(table.scan(near, (column.name,)).to_arrow()), floats.count(value)
+                if found != wanted:
+                    return f"{near} gave {found} rows, not {wanted}"
+    return None
+
+
+def _misreading_of_added(table: Any, rows: Any) -> str | None:
     """Filters an added column as docs/readers.md says to, which must pass no row of a file that lacks the column."""
     first = {field.field_id for field in table.schemas()[min(table.schemas())].fields}
     added = [
