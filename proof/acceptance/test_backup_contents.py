@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +13,7 @@ from pyiceberg.catalog.rest import RestCatalog
 
 from clocks import wrong_clock
 from frail import FrailCluster, StoreRequest, behave
-from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, wait_until
+from harness import PATIENCE_S, wait_until
 from repairs import NO_PACKS, TABLE, Writer, create, notes, shards_of
 from test_backup import NEW, VAULT, connect, keys, objects, on_key, refusal, serve
 from test_stopped_table_restores import TABLE as ORDERS
@@ -210,6 +209,7 @@ def test_a_backup_after_a_mistaken_delete_keeps_the_run_before_it(frail: FrailCl
     frail.run("restore", "--from", VAULT, "--run", str(runs[1]), "--table", TABLE, "--as", "back.first")
     assert notes(frail, "back.first") == ["first"]
     assert frail.json("restore", "--from", VAULT, "--run", str(runs[2]), "--store", NEW)["rows"] == 1
+    assert "another state" in refusal(frail, "restore", "--from", VAULT, "--run", str(runs[1]), "--store", NEW)
     assert "only a backup has runs" in refusal(frail, "restore", "--from", NEW, "--list-runs")
 
     frail.run("table", "drop", "back.first", "--yes")
@@ -222,15 +222,14 @@ def test_a_backup_after_a_mistaken_delete_keeps_the_run_before_it(frail: FrailCl
     assert not [key for key in keys(frail, "vault/files/") if key.endswith(".parquet")]
 
 
-def back_up_a_drop(frail: FrailCluster, launcher: str = LAUNCHER) -> None:
+def back_up_a_drop(frail: FrailCluster) -> None:
     del frail.urls[1]
     frail.start_nodes()
     create(frail)
     Writer(frail).append("row")
-    backup = [launcher, "backup", "--to", VAULT]
-    subprocess.run(backup, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
+    frail.run("backup", "--to", VAULT)
     frail.run("table", "drop", TABLE, "--yes")
-    subprocess.run(backup, env={**CLEAN_ENV, **frail.env}, timeout=PATIENCE_S, check=True)
+    frail.run("backup", "--to", VAULT)
 
 
 def test_a_backup_does_not_give_up_dropped_tables_whose_index_is_lost(frail: FrailCluster) -> None:

@@ -133,7 +133,7 @@ public final class Restore implements Source.Sink {
                         })
                         .thenCompose(unchanged -> {
                             if (!unchanged) {
-                                throw Destination.refusal(to.url() + " holds an earlier state of " + from
+                                throw Destination.refusal(to.url() + " holds another state of " + from
                                         + ", restored at "
                                         + Instant.ofEpochMilli(finished.entry().beganAtMillis())
                                         + ", and a finished restore cannot be brought up to date");
