@@ -73,7 +73,7 @@ public final class RowConverter {
         return new Reply.Converted(rejected, toArrow(call.unrounded() ? fitted.unrounded() : fitted), null);
     }
 
-    private static byte[] toArrow(RowBatch batch) {
+    static byte[] toArrow(RowBatch batch) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream((int) batch.sizeBytes());
         try {
             ArrowWriter writer = new ArrowWriter(bytes, batch.schema());

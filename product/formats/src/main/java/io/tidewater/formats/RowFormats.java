@@ -1,6 +1,7 @@
 package io.tidewater.formats;
 
 import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.NewColumns;
@@ -8,7 +9,6 @@ import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.batch.Reading;
@@ -28,7 +28,7 @@ public final class RowFormats {
      * LIMIT_EXCEEDED}, and takes memory in proportion to the stated limits. Thread-safe.
      */
     public static RowBatch decode(RowFormat format, byte[] rows, Schema schema) {
-        RowBatch batch = decode(format, rows, schema, Limits.MAX_DECOMPRESSED_BYTES);
+        RowBatch batch = decode(format, rows, schema, Rounding.USUAL, Limits.MAX_DECOMPRESSED_BYTES);
         BatchCodec.checkValues(batch);
         return batch;
     }
@@ -37,10 +37,10 @@ public final class RowFormats {
      * The same for a node, which validates the batch once it is encoded. It gives up as soon as Arrow or JSON Lines would
      * take more than {@code limitBytes} in memory.
      */
-    public static RowBatch decode(RowFormat format, byte[] rows, Schema schema, int limitBytes) {
+    public static RowBatch decode(RowFormat format, byte[] rows, Schema schema, Rounding rounding, int limitBytes) {
         return switch (format) {
-            case ARROW -> ArrowReader.decode(rows, schema, limitBytes);
-            case JSONL -> JsonLinesReader.decode(rows, schema, limitBytes);
+            case ARROW -> ArrowReader.decode(rows, schema, rounding, limitBytes);
+            case JSONL -> JsonLinesReader.decode(rows, schema, Reading.PLAIN.withRounding(rounding), limitBytes);
             case NATIVE_DOUBLES -> BatchCodec.decodeUnrounded(schema, rows, schema, limitBytes);
             case NATIVE -> {
                 BatchCodec.validate(schema, rows);
@@ -50,22 +50,22 @@ public final class RowFormats {
     }
 
     /**
-     * Refuses JSON Lines or Arrow that a gained {@code double} would round. The owner that decodes the rows does not know the
-     * table's rules, so the node that receives them decodes them once more, if the table has such a column.
+     * Reads JSON Lines or Arrow as its writer has asked, and gives the same rows as an Arrow stream, which has only one reading.
+     * Numbers are not rounded to floats, since only the table's owner knows whether a column has been widened.
      */
-    public static void checkGainedDoubles(RowFormat format, byte[] rows, TableDefinition table, int limitBytes) {
-        Rounding rounding = table.rounding();
-        if (table.schema()
-                .allFields()
-                .noneMatch(field ->
-                        field.type().equals(Type.DOUBLE) && rounding.isGained().test(field.id()))) {
-            return;
+    public static byte[] toPlainArrow(RowFormat format, byte[] rows, Schema schema, Reading reading, int limitBytes) {
+        RowBatch batch = format == RowFormat.ARROW
+                ? ArrowReader.decode(rows, schema, reading.rounding(), limitBytes)
+                : JsonLinesReader.decode(rows, schema, reading, limitBytes);
+        BatchCodec.checkValues(batch);
+        byte[] arrow = RowConverter.toArrow(batch.unrounded());
+        if (arrow.length > Limits.MAX_REQUEST_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rows take over " + (Limits.MAX_REQUEST_BYTES >> 20)
+                            + " MiB once converted, which is the limit: send fewer at a time");
         }
-        if (format == RowFormat.ARROW) {
-            var _ = ArrowReader.decodeClosed(rows, table.schema(), rounding, limitBytes);
-        } else {
-            var _ = JsonLinesReader.decode(rows, table.schema(), Reading.PLAIN.withRounding(rounding), limitBytes);
-        }
+        return arrow;
     }
 
     /** Whether JSON Lines or an Arrow stream is well formed as far as its end, and has no row. It reads no further than one batch. */

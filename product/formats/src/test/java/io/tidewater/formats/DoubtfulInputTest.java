@@ -119,15 +119,26 @@ class DoubtfulInputTest {
                 .contains("abcd");
     }
 
-    @Test
-    void aRequestIsRefusedOnlyForMoreDigitsThanChanceGives() {
+    @ParameterizedTest
+    @ValueSource(strings = {"0a", "00ff10", "DEADBEEF", "deadbeef", "0123456789abcdef"})
+    void aRequestWithOneHexadecimalValueIsRefused(String digits) {
         Schema table = Schema.parse("b binary");
-        assertThat(RowFormats.decode(RowFormat.JSONL, "{\"b\":\"abcd\"}".getBytes(UTF_8), table)
-                        .rowCount())
-                .isOne();
-        assertThatThrownBy(
-                        () -> RowFormats.decode(RowFormat.JSONL, "{\"b\":\"0123456789abcdef\"}".getBytes(UTF_8), table))
-                .hasMessageContaining("hexadecimal");
+        byte[] hex = ("{\"b\":\"" + digits + "\"}").getBytes(UTF_8);
+
+        assertThatThrownBy(() -> RowFormats.decode(RowFormat.JSONL, hex, table)).hasMessageContaining("hexadecimal");
+        assertThat(RowFormats.decode(RowFormat.JSONL, "{\"b\":\"AAEC\"}".getBytes(UTF_8), table)
+                        .get(0, 0))
+                .isEqualTo(new byte[] {0, 1, 2});
+    }
+
+    @Test
+    void escapedBytesNameTheFlagForATextExport() throws IOException {
+        String text = "id\tb\n1\t\\\\x00ff10ab\n";
+
+        assertThatThrownBy(() -> read(CSV, text, "id long, b binary", PLAIN, Reading.PLAIN))
+                .hasMessageContaining("--quoting backslash");
+        assertThat(read(CSV, text, "id long, b binary", BACKSLASH, Reading.PLAIN))
+                .contains("AP8Qqw==");
     }
 
     @Test
@@ -170,6 +181,9 @@ class DoubtfulInputTest {
                 "Sun, 03 May 2026 20:15:00 GMT",
                 "May 3, 2026, 8:15 PM Z",
                 "03/May/2026:22:15:00 +0200",
+                "2026-05-03 20:34:32+00:19:32",
+                "Sun May 03 2026 22:15:00 GMT+0200 (Central European Summer Time)",
+                "2026-05-03 22:15:00 +0200 CEST",
                 "2026-05-03 22:15 Europe/Paris",
                 "2026-05-03T22:15+02:00[Europe/Paris]",
                 "Sunday, May 3rd, 2026 at 8:15pm UTC"

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.tidewater.api.Limits;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.batch.Reading;
@@ -55,7 +56,8 @@ class JsonLinesTest {
     void bracesInsideRowsAreNotTakenForRows() {
         byte[] row = ("{\"id\": 1, \"name\": \"" + "{".repeat(1000) + "\", \"seen\": {}}").getBytes(UTF_8);
 
-        assertThat(RowFormats.decode(RowFormat.JSONL, row, SCHEMA, 2000).rowCount())
+        assertThat(RowFormats.decode(RowFormat.JSONL, row, SCHEMA, Rounding.USUAL, 2000)
+                        .rowCount())
                 .isEqualTo(1);
     }
 

@@ -189,6 +189,9 @@ paths:
         - {name: offset, in: query, required: true, schema: {type: integer, format: int64}}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: sequence, in: query, schema: {type: integer, format: int64}}
+        - {name: cut_nanoseconds, in: query, description: Cuts times to microseconds instead of refusing finer ones., schema: {type: boolean}}
+        - {name: binary, in: query, description: JSON. How binary columns are spelt., schema: {enum: [base64, hex]}}
+        - {name: epoch_unit, in: query, description: JSON. For times that are numbers., schema: {enum: [s, ms, us, ns]}}
       requestBody:
         content:
           application/jsonl: {}
@@ -242,6 +245,9 @@ paths:
         - {name: read, in: query, description: The pinned name of the receipt that the job read. The commit fails if the rows to replace have changed since., schema: {type: string}}
         - {name: handle, in: query, required: true, schema: {type: string}}
         - {name: cursor, in: query, schema: {type: string}}
+        - {name: cut_nanoseconds, in: query, description: Cuts times to microseconds instead of refusing finer ones., schema: {type: boolean}}
+        - {name: binary, in: query, description: JSON. How binary columns are spelt., schema: {enum: [base64, hex]}}
+        - {name: epoch_unit, in: query, description: JSON. For times that are numbers., schema: {enum: [s, ms, us, ns]}}
       requestBody:
         content:
           application/jsonl: {}
@@ -271,6 +277,10 @@ paths:
     post:
       operationId: stage
       summary: Stages one batch of rows as a part, which nobody sees unless a commit names it.
+      parameters:
+        - {name: cut_nanoseconds, in: query, description: Cuts times to microseconds instead of refusing finer ones., schema: {type: boolean}}
+        - {name: binary, in: query, description: JSON. How binary columns are spelt., schema: {enum: [base64, hex]}}
+        - {name: epoch_unit, in: query, description: JSON. For times that are numbers., schema: {enum: [s, ms, us, ns]}}
       requestBody:
         content:
           application/jsonl: {}

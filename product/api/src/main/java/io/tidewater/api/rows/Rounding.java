@@ -1,6 +1,7 @@
 package io.tidewater.api.rows;
 
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
 import java.util.function.IntPredicate;
 
 /**
@@ -12,6 +13,12 @@ import java.util.function.IntPredicate;
  */
 public record Rounding(boolean cutsNanoseconds, IntPredicate isGained) {
     public static final Rounding USUAL = new Rounding(false, id -> false);
+
+    /** For a table that gains columns. Nothing records who added a column, so all that it was not created with count as gained. */
+    public static Rounding gainingSince(Schema first) {
+        int lastChosen = first.highestId();
+        return new Rounding(false, id -> id > lastChosen);
+    }
 
     public Rounding cuttingNanoseconds(boolean cuts) {
         return new Rounding(cuts, isGained);

@@ -29,9 +29,14 @@ record TimeText(
     private static final String ORDINAL = DAY + "(?:st|nd|rd|th)?";
     private static final String MONTH = "(?<month>[a-z]{3,9})\\.?";
     private static final String YEAR = "(?<year>\\d{4})";
+
+    /** Go and JavaScript write the zone's name after the offset, which alone decides. */
+    private static final String ZONE_NAME = "(?: (?-i:[A-Z]{2,4}T|UTC)| \\([a-z ]+\\))?";
+
     private static final String CLOCK = "(?:(?:[T:]|,? (?:at )?)(?<hour>\\d\\d?):(?<minute>\\d\\d)"
             + "(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?(?:\\h?(?<half>[ap])m)?"
-            + " ?(?:(?:UTC|GMT)?(?<offset>[-+]\\d\\d(?::?\\d\\d)?)|(?<utc>Z|UTC|GMT)|(?<region>[a-z]+/[a-z_/-]+))?"
+            + " ?(?:(?:UTC|GMT)?(?<offset>[-+]\\d\\d(?:\\d\\d|(?::\\d\\d){0,2}))" + ZONE_NAME
+            + "|(?<utc>Z|UTC|GMT)|(?<region>[a-z]+/[a-z_/-]+))?"
             + "(?<note>\\[[\\w/+-]+])?)?";
 
     private static final List<Pattern> SPELLINGS = List.of(

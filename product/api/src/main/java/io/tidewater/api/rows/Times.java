@@ -16,7 +16,7 @@ public final class Times {
     static final long LAST_MICRO = (LAST_DAY + 1) * MICROS_PER_DAY - 1;
 
     static final String TOO_FINE = " has nanoseconds: round it to microseconds, or ask to have them cut"
-            + " (--cut-nanoseconds in a load, cut_nanoseconds in a post or in Python, cutNanoseconds() in Java, cut-nanoseconds in a sink)";
+            + " (--cut-nanoseconds in a load, cut_nanoseconds over HTTP or in Python, cutNanoseconds() in Java, cut-nanoseconds in a sink)";
 
     private Times() {}
 

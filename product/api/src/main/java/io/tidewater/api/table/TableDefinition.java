@@ -47,13 +47,8 @@ public record TableDefinition(
         this(name, id, tablets, schemas, partitionBy, null, TableRules.NONE);
     }
 
-    /** Nothing records who added a column, so in a table that gains columns, all that it was not created with count as gained. */
     public Rounding rounding() {
-        if (!rules.gainsColumns()) {
-            return Rounding.USUAL;
-        }
-        int lastChosen = schemas.get(0).highestId();
-        return new Rounding(false, id -> id > lastChosen);
+        return rules.gainsColumns() ? Rounding.gainingSince(schemas.get(0)) : Rounding.USUAL;
     }
 
     public int schemaId() {

@@ -84,12 +84,15 @@ public final class TransactionWriter {
         return rows.appendEncoded(schema, batch);
     }
 
-    /** Stages one batch for the next commit. The same rows give the same part, so a process that starts again makes the same commit. */
-    public CompletableFuture<Part> stageRepeatably(RowFormat format, byte[] batch, int reading) {
-        return transactions.stage(table, repeatablePartOf(batch, reading).id(), next.token(), format, batch);
+    /** Stages one batch for the next commit, as the part that {@link #repeatablePartOf} has given for it. */
+    public CompletableFuture<Part> stageAs(Part part, RowFormat format, byte[] batch) {
+        return transactions.stage(table, part.id(), next.token(), format, batch);
     }
 
-    /** What {@link #stageRepeatably} gives if the batch has rows. Each {@code reading} of the same bytes is another part. */
+    /**
+     * The same bytes give the same part, so a process that starts again makes the same commit. Each {@code reading} of them is
+     * another part.
+     */
     public Part repeatablePartOf(byte[] batch, int reading) {
         String seed = next + "/" + UUID.nameUUIDFromBytes(batch) + (reading == 0 ? "" : "/" + reading);
         return new Part(

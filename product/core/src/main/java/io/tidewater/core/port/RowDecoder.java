@@ -1,6 +1,7 @@
 package io.tidewater.core.port;
 
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
@@ -11,5 +12,5 @@ public interface RowDecoder {
      * The rows as one batch of the schema, still to be validated, or a {@link TidewaterException} naming row, column and
      * reason. It fails with {@code LIMIT_EXCEEDED} rather than let them take over {@code limitBytes} in memory.
      */
-    RowBatch decode(RowFormat format, byte[] rows, Schema schema, int limitBytes);
+    RowBatch decode(RowFormat format, byte[] rows, Schema schema, Rounding rounding, int limitBytes);
 }

@@ -5,9 +5,11 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.BatchDigest;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
@@ -43,12 +45,15 @@ public final class RowChecker {
         this.decoder = decoder;
     }
 
-    /** The checked record, or nothing if only the tablet's owner can tell its schema or its rows grow too much. */
+    /**
+     * The checked record, or nothing if only the tablet's owner can tell its schema or its rows grow too much. The table's rules are
+     * not known here, so rows that they might refuse to round are left to the owner too.
+     */
     public LogRecord.@Nullable Append checkIfKnown(Call.Append call, KnownTablet tablet) {
         List<Schema> known = tablet.schemas();
         try {
             return call.schemaId() >= 0 && call.schemaId() < known.size()
-                    ? checkIfCheap(call, tablet.ref(), known)
+                    ? checkIfCheap(call, tablet.ref(), known, strictestFor(call, known))
                     : null;
         } catch (TidewaterException e) {
             // An earlier copy may have been stored in another schema, or a loss may have given the schema's id to
@@ -60,26 +65,30 @@ public final class RowChecker {
         }
     }
 
+    private static Rounding strictestFor(Call.Append call, List<Schema> known) {
+        return goesByNames(call) && known.size() > 1 ? Rounding.gainingSince(known.getFirst()) : Rounding.USUAL;
+    }
+
     /** Whether a record from {@link #checkIfKnown} is right for a table that may have had a float widened since. */
     public static boolean stillHolds(LogRecord.Append checked, Call.Append call, List<Schema> tableSchemas) {
         return checked.schemaId() == schemaIdFor(call, tableSchemas);
     }
 
     /** The checked record, or nothing if decoding its rows would hold up the loop. */
-    public LogRecord.@Nullable Append checkOnLoop(Call.Append call, List<Schema> tableSchemas) {
+    public LogRecord.@Nullable Append checkOnLoop(Call.Append call, List<Schema> tableSchemas, Rounding rounding) {
         if (call.schemaId() < 0 || call.schemaId() >= tableSchemas.size()) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "table \"" + call.table() + "\" has no schema " + call.schemaId());
         }
 
         return call.format() == RowFormat.NATIVE || call.rows().length <= MOST_BYTES_ON_LOOP
-                ? checkIfCheap(call, refOf(call), tableSchemas)
+                ? checkIfCheap(call, refOf(call), tableSchemas, rounding)
                 : null;
     }
 
     /** Lets the rows grow to {@link #MOST_DECODED_BYTES}, which can take a few hundred megabytes and a second. */
-    public LogRecord.Append checkInFull(Call.Append call, List<Schema> tableSchemas) {
-        return check(call, refOf(call), tableSchemas, MOST_DECODED_BYTES);
+    public LogRecord.Append checkInFull(Call.Append call, List<Schema> tableSchemas, Rounding rounding) {
+        return check(call, refOf(call), tableSchemas, rounding, MOST_DECODED_BYTES);
     }
 
     /**
@@ -100,14 +109,14 @@ public final class RowChecker {
         }
         for (Call.Append reading : readings) {
             try {
-                return checkInFull(reading, tableSchemas.subList(0, firstId + 1));
+                return checkInFull(reading, tableSchemas.subList(0, firstId + 1), Rounding.USUAL);
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.BAD_ROWS) {
                     throw e;
                 }
             }
         }
-        return checkInFull(call, tableSchemas);
+        return checkInFull(call, tableSchemas, Rounding.USUAL);
     }
 
     /**
@@ -140,10 +149,11 @@ public final class RowChecker {
         return new TabletRef(call.table(), call.tableId(), call.tablet());
     }
 
-    private LogRecord.@Nullable Append checkIfCheap(Call.Append call, TabletRef ref, List<Schema> tableSchemas) {
+    private LogRecord.@Nullable Append checkIfCheap(
+            Call.Append call, TabletRef ref, List<Schema> tableSchemas, Rounding rounding) {
         long allowance = LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * call.rows().length;
         try {
-            return check(call, ref, tableSchemas, (int) Math.min(allowance, MOST_ALLOWANCE_BYTES));
+            return check(call, ref, tableSchemas, rounding, (int) Math.min(allowance, MOST_ALLOWANCE_BYTES));
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && call.format() != RowFormat.NATIVE) {
                 return null;
@@ -188,7 +198,8 @@ public final class RowChecker {
         };
     }
 
-    private LogRecord.Append check(Call.Append call, TabletRef ref, List<Schema> tableSchemas, int limitBytes) {
+    private LogRecord.Append check(
+            Call.Append call, TabletRef ref, List<Schema> tableSchemas, Rounding rounding, int limitBytes) {
         int schemaId = schemaIdFor(call, tableSchemas);
         Schema schema = tableSchemas.get(schemaId);
         Schema sent = tableSchemas.get(call.schemaId());
@@ -201,11 +212,18 @@ public final class RowChecker {
         } else if (schemaId != call.schemaId() && call.format() == RowFormat.NATIVE) {
             batch = BatchCodec.encode(BatchCodec.decode(sent, batch).project(schema));
         } else if (schemaId != call.schemaId() && !schema.isExtensionOf(sent)) {
-            // The names are the writer's.
-            byte[] unrounded = BatchCodec.encode(decoder.decode(call.format(), batch, sent.withDoubles(), limitBytes));
+            // The names are the writer's. A column that is still a float rounds, though it is read as a double.
+            var ofDoubles = new Rounding(
+                    false,
+                    id -> rounding.isGained().test(id)
+                            && schema.findField(id)
+                                    .filter(field -> field.type().equals(Type.DOUBLE))
+                                    .isPresent());
+            byte[] unrounded =
+                    BatchCodec.encode(decoder.decode(call.format(), batch, sent.withDoubles(), ofDoubles, limitBytes));
             batch = BatchCodec.encode(BatchCodec.decodeUnrounded(sent, unrounded, schema, limitBytes));
         } else if (call.format() != RowFormat.NATIVE) {
-            batch = BatchCodec.encode(decoder.decode(call.format(), batch, schema, limitBytes));
+            batch = BatchCodec.encode(decoder.decode(call.format(), batch, schema, rounding, limitBytes));
         }
 
         int rows = BatchCodec.validate(schema, batch);

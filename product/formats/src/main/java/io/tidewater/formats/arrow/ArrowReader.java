@@ -98,8 +98,8 @@ public final class ArrowReader implements BatchReader {
     }
 
     /** All the record batches as one batch of a table's schema, still to be validated. One budget covers them all. */
-    public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
-        return decode(messagesOf(bytes, false), target, Rounding.USUAL, limitBytes);
+    public static RowBatch decode(byte[] bytes, Schema target, Rounding rounding, int limitBytes) {
+        return decode(messagesOf(bytes, false), target, rounding, limitBytes);
     }
 
     /** The same for bytes that may have come through a pipe, so that a stream must have its end marker. */

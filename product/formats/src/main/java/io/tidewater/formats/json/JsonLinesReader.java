@@ -34,10 +34,6 @@ public final class JsonLinesReader extends TextBatchReader {
     }
 
     /** All the lines as one valid batch. */
-    public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
-        return decode(bytes, target, Reading.PLAIN, limitBytes);
-    }
-
     public static RowBatch decode(byte[] bytes, Schema target, Reading reading, int limitBytes) {
         try (JsonParser parser = parserOf(bytes, target, limitBytes, reading)) {
             refuseTooManyRows(bytes, target, reading, limitBytes);

@@ -22,6 +22,7 @@ final class BinaryText {
     private long likeHex;
     private long unlikeHex;
     private long telltaleDigits;
+    private boolean unpadded;
 
     BinaryText(@Nullable BinarySpelling spelling) {
         this.spelling = spelling;
@@ -36,6 +37,10 @@ final class BinaryText {
                 throw new BadRowException(Lexer.show(text) + " is not valid hexadecimal");
             }
         }
+        if (text.startsWith("\\\\x")) {
+            throw new BadRowException(Lexer.show(text) + " has an escaped backslash, as in PostgreSQL's text export:"
+                    + " load that with --quoting backslash");
+        }
         if (spelling == null && !text.isEmpty()) {
             count(text);
         }
@@ -49,13 +54,14 @@ final class BinaryText {
         }
         likeHex++;
         firstLikeHex = firstLikeHex == null ? text : firstLikeHex;
-        // Base64 spells a run of zero bytes with the letter A.
+        // Base64 spells a run of zero bytes with the letter A, and is padded to a multiple of four characters.
         telltaleDigits += text.chars().filter(c -> c != 'A').count();
+        unpadded |= text.length() % 4 != 0;
     }
 
     /** Refuses the column if half of its values so far may be hexadecimal, and have at least so many digits together. */
     void refuseIfInDoubt(int leastDigits) {
-        if (firstLikeHex != null && likeHex >= unlikeHex && telltaleDigits >= leastDigits) {
+        if (firstLikeHex != null && likeHex >= unlikeHex && (unpadded || telltaleDigits >= leastDigits)) {
             throw new BadRowException("values such as " + Lexer.show(firstLikeHex)
                     + " may be hexadecimal or Base64: give --binary hex or base64");
         }

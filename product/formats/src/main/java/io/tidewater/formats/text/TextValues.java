@@ -15,10 +15,10 @@ import java.util.Map;
 /** Reads the values of one text input, with what its user has said about times and bytes. */
 public final class TextValues {
     /**
-     * Programs send Base64 in requests of a single row, where a short value is often hexadecimal by chance. This many digits are
-     * so less than once in a billion.
+     * Programs send Base64 in requests of a single row. Three random bytes look hexadecimal once in 140 times, so four digits must
+     * pass. Six bytes do so once in 33,000 times.
      */
-    private static final int DIGITS_BEYOND_CHANCE = 16;
+    private static final int DIGITS_IN_DOUBT_IN_A_REQUEST = 5;
 
     private final Reading reading;
     private final int digitsInDoubt;
@@ -34,7 +34,7 @@ public final class TextValues {
     }
 
     public static TextValues ofRequest(Reading reading) {
-        return new TextValues(reading, DIGITS_BEYOND_CHANCE);
+        return new TextValues(reading, DIGITS_IN_DOUBT_IN_A_REQUEST);
     }
 
     public static boolean isTime(Type type) {

@@ -10,19 +10,18 @@ import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
-import io.tidewater.core.rows.RowChecker;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
-import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import io.tidewater.server.http.Requester;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -67,26 +66,22 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
     <T> T sendRows(
             Exchange exchange,
             TableDefinition known,
-            byte[] rows,
+            SentRows rows,
             Executor bulk,
             BooleanSupplier placeIsTaken,
-            Function<TableDefinition, CompletableFuture<T>> send) {
+            BiFunction<TableDefinition, SentRows, CompletableFuture<T>> send) {
         Function<TableDefinition, T> sendIn = table -> {
-            refuseIfNew(
-                    exchange,
-                    () -> RowFormats.checkGainedDoubles(formatOf(exchange), rows, table, RowChecker.MOST_DECODED_BYTES),
-                    bulk,
-                    placeIsTaken);
+            SentRows ready = convert(exchange, rows, table, bulk, placeIsTaken);
             return exchange.await(
-                    exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table)), bulk)));
+                    exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.apply(table, ready)), bulk)));
         };
-        if (formatOf(exchange) == RowFormat.ARROW) {
-            if (rows.length == 0) {
+        if (rows.format() == RowFormat.ARROW) {
+            if (rows.bytes().length == 0) {
                 throw new TidewaterException(
                         ErrorCode.BAD_ROWS,
                         "the Arrow stream is empty, and has no end marker: its producer may have died. To send no rows, leave out the content type");
             }
-            refuseIfNew(exchange, () -> ArrowReader.checkBody(rows, known), bulk, placeIsTaken);
+            refuseIfNew(exchange, () -> ArrowReader.checkBody(rows.bytes(), known), bulk, placeIsTaken);
         }
         try {
             return sendIn.apply(known);
@@ -95,12 +90,26 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
                 throw refused;
             }
             return exchange.await(CompletableFuture.supplyAsync(
-                            () -> RowFormats.newColumns(formatOf(exchange), rows, known.schema()), bulk))
+                            () -> RowFormats.newColumns(rows.format(), rows.bytes(), known.schema()), bulk))
                     .map(columns -> exchange.await(caller(exchange).call(new Call.BringColumns(known, columns)))
                             .definition())
                     .filter(later -> later.schemaId() > known.schemaId())
                     .map(sendIn)
-                    .orElseThrow(() -> refused);
+                    .orElseThrow(() ->
+                            new TidewaterException(ErrorCode.BAD_ROWS, PostedFormat.withParametersForFlags(refused)));
+        }
+    }
+
+    private static SentRows convert(
+            Exchange exchange, SentRows rows, TableDefinition table, Executor bulk, BooleanSupplier placeIsTaken) {
+        if (!rows.needsConverting()) {
+            return rows;
+        }
+        try {
+            return exchange.await(CompletableFuture.supplyAsync(() -> rows.convertedFor(table), bulk));
+        } catch (TidewaterException refused) {
+            rethrowIfNew(refused, placeIsTaken);
+            return exchange.await(CompletableFuture.supplyAsync(() -> rows.convertedAsRepeatFor(table), bulk));
         }
     }
 
@@ -109,14 +118,14 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
         try {
             exchange.await(CompletableFuture.runAsync(check, bulk));
         } catch (TidewaterException refused) {
-            if (refused.code() != ErrorCode.BAD_ROWS || !placeIsTaken.getAsBoolean()) {
-                throw refused;
-            }
+            rethrowIfNew(refused, placeIsTaken);
         }
     }
 
-    static RowFormat formatOf(Exchange exchange) {
-        return exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL;
+    private static void rethrowIfNew(TidewaterException refused, BooleanSupplier placeIsTaken) {
+        if (refused.code() != ErrorCode.BAD_ROWS || !placeIsTaken.getAsBoolean()) {
+            throw refused;
+        }
     }
 
     /** The revision of the rules that the sender saw, if it says so. A change is refused if its rule has been set since. */

@@ -101,7 +101,12 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
                                         "Skipped rows of empty cells. ?keep_empty_rows=true stores them as nulls."),
                                 () -> {}),
                 new CsvOptions.Origin(type.equals(TSV) ? CsvOptions.Separator.TAB : null, false, null));
-        var reading = new Reading(
+        return new PostedFormat(
+                format, format != FileFormat.JSONL || type.contains("json"), csv, readingOf(given, notes));
+    }
+
+    static Reading readingOf(Parameters given, Consumer<String> notes) {
+        return new Reading(
                 Defaults.NONE,
                 given.choice("epoch_unit", List.of(EpochUnit.values())).orElse(null),
                 given.choice("binary", List.of(Reading.BinarySpelling.values())).orElse(null),
@@ -109,7 +114,6 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
                 Rounding.USUAL.cuttingNanoseconds(
                         given.choice(CUT_NANOSECONDS, List.of(true, false)).orElse(false)),
                 notes);
-        return new PostedFormat(format, format != FileFormat.JSONL || type.contains("json"), csv, reading);
     }
 
     /** RFC 4180 lets the media type say it. */
@@ -129,12 +133,7 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
                     ErrorCode.BAD_ROWS,
                     "the body is a Parquet file: load it with `tidewater append`, or post it as Arrow");
         }
-        String message = FLAG.matcher(String.valueOf(refusal.getMessage())
-                        .replace("--no-header", "?header=false")
-                        .replace("--header", "?header=true")
-                        .replace("--null '\\N'", "?null=%5CN"))
-                .replaceAll(flag ->
-                        "?" + flag.group(1).replace('-', '_') + (flag.group(2).isEmpty() ? "=N" : "="));
+        String message = withParametersForFlags(refusal);
         // A refusal that names a column is of a body that was JSON after all.
         if (!declared && !message.contains(", column \"")) {
             message +=
@@ -143,6 +142,15 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
             message += ". The body has no line break: curl's -d drops them, and --data-binary keeps them";
         }
         return new TidewaterException(ErrorCode.BAD_ROWS, message);
+    }
+
+    static String withParametersForFlags(TidewaterException refusal) {
+        return FLAG.matcher(String.valueOf(refusal.getMessage())
+                        .replace("--no-header", "?header=false")
+                        .replace("--header", "?header=true")
+                        .replace("--null '\\N'", "?null=%5CN"))
+                .replaceAll(flag ->
+                        "?" + flag.group(1).replace('-', '_') + (flag.group(2).isEmpty() ? "=N" : "="));
     }
 
     private static boolean isOneLine(byte[] body) {

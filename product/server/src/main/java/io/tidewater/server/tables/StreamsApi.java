@@ -18,7 +18,7 @@ import io.tidewater.server.http.Parameters;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,7 @@ public final class StreamsApi {
     }
 
     private Answer append(Exchange exchange) {
-        Parameters given = exchange.parameters().only("handle", "offset", "cursor", "sequence");
+        Parameters given = SentRows.parametersOf(exchange, "handle", "offset", "cursor", "sequence");
         Optional<WriterHandle> writer = given.text("handle").map(WriterHandle::parse);
         Matcher handle = writer.map(WriterHandle::right)
                 .map(HANDLE::matcher)
@@ -76,9 +76,9 @@ public final class StreamsApi {
                 .orElseThrow(() -> missing("handle, as opening the stream gave it"));
         long offset = given.number("offset", 0, Long.MAX_VALUE)
                 .orElseThrow(() -> missing("offset, the stream's offset of the batch's first row"));
-        byte[] rows = exchange.takeBody();
+        SentRows rows = SentRows.takeFrom(exchange);
         var sequence = given.number("sequence", 0, Long.MAX_VALUE);
-        if (rows.length == 0 && sequence.isEmpty()) {
+        if (rows.bytes().length == 0 && sequence.isEmpty()) {
             throw missing("sequence, which orders batches that have no rows");
         }
         String stream = given.path("stream");
@@ -87,7 +87,7 @@ public final class StreamsApi {
             throw new TidewaterException(
                     ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + table.name());
         }
-        Function<TableDefinition, Call.Append> append = in -> new Call.Append(
+        BiFunction<TableDefinition, SentRows, Call.Append> append = (in, ready) -> new Call.Append(
                 table.name(),
                 table.id(),
                 HashSpace.tabletOf(stream, table.tablets()),
@@ -97,8 +97,8 @@ public final class StreamsApi {
                 sequence.orElse(0L),
                 in.schemaId(),
                 given.text("cursor").orElse(null),
-                ClientLogic.formatOf(exchange),
-                rows);
+                ready.format(),
+                ready.bytes());
         return Answer.json(client.sendRows(
                         exchange,
                         writer.orElseThrow().view(table),
@@ -106,7 +106,7 @@ public final class StreamsApi {
                         bulk,
                         () -> exchange.await(client.streams(exchange).list(table.name())).stream()
                                 .anyMatch(each -> each.name().equals(stream) && each.nextOffset() > offset),
-                        in -> client.caller(exchange).call(append.apply(in)))
+                        (in, ready) -> client.caller(exchange).call(append.apply(in, ready)))
                 .confirmed());
     }
 

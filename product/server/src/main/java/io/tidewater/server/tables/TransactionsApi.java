@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -86,13 +87,13 @@ public final class TransactionsApi {
     }
 
     private Answer commit(Exchange exchange) {
-        Parameters given = exchange.parameters().only("handle", "cursor", "replace", "read");
+        Parameters given = SentRows.parametersOf(exchange, "handle", "cursor", "replace", "read");
         var writer = WriterHandle.parse(given.text("handle")
                 .orElseThrow(() -> new TidewaterException(
                         ErrorCode.BAD_REQUEST,
                         "a commit needs the query parameter handle, as opening the transaction gave it")));
         var handle = CommitHandle.parse(writer.right());
-        byte[] rows = exchange.takeBody();
+        SentRows rows = SentRows.takeFrom(exchange);
         Optional<String> replace = given.soleText("replace");
         if (replace.isPresent()) {
             replace(exchange, writer, rows, replace.get());
@@ -101,14 +102,14 @@ public final class TransactionsApi {
         if (given.text("read").isPresent()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, Call.CommitIfUnchanged.NEEDS_REPLACE);
         }
-        Function<TableDefinition, Call.Append> commit = in -> Transactions.smallCommit(
+        BiFunction<TableDefinition, SentRows, Call.Append> commit = (in, ready) -> Transactions.smallCommit(
                 given.table(),
                 given.path("name"),
                 handle,
                 given.text("cursor").orElse(null),
                 in.schemaId(),
-                ClientLogic.formatOf(exchange),
-                rows);
+                ready.format(),
+                ready.bytes());
         client.sendRows(
                 exchange,
                 writer.view(client.describe(exchange)),
@@ -116,8 +117,8 @@ public final class TransactionsApi {
                 bulk,
                 () -> exchange.await(client.transactions(exchange).list(given.table())).stream()
                         .anyMatch(each -> each.name().equals(given.path("name")) && each.commits() >= handle.number()),
-                in -> client.caller(exchange).call(commit.apply(in)));
-        if (rows.length > PartWriter.BATCH_BYTES) {
+                (in, ready) -> client.caller(exchange).call(commit.apply(in, ready)));
+        if (rows.bytes().length > PartWriter.BATCH_BYTES) {
             // A library would have staged so many. The commit stands, whatever becomes of its table now.
             exchange.await(exchange.tie(client.checkpoints(exchange).checkpoint(given.table()))
                     .exceptionally(_ -> null)
@@ -127,12 +128,12 @@ public final class TransactionsApi {
     }
 
     /** A refused request leaves its part staged, so one whose rows would now be read otherwise must not take that for its own. */
-    private void replace(Exchange exchange, WriterHandle writer, byte[] rows, String filter) {
+    private void replace(Exchange exchange, WriterHandle writer, SentRows rows, String filter) {
         Parameters given = exchange.parameters();
         TableDefinition current = client.describe(exchange);
         TableDefinition table = writer.view(current);
         if (exchange.await(CompletableFuture.supplyAsync(
-                () -> RowFormats.hasNoRows(ClientLogic.formatOf(exchange), rows, table.schema()), bulk))) {
+                () -> RowFormats.hasNoRows(rows.format(), rows.bytes(), table.schema()), bulk))) {
             throw replacesByNothing("the body has no rows");
         }
         List<Integer> readings = readingsOf(current, table.schemaId());
@@ -144,7 +145,7 @@ public final class TransactionsApi {
                         List.of(part),
                         filter,
                         given.soleText("read").orElse(null)));
-        IntFunction<Part> partIn = reading -> holder.apply(table).repeatablePartOf(rows, reading);
+        IntFunction<Part> partIn = reading -> holder.apply(table).repeatablePartOf(rows.identity(), reading);
         CompletableFuture<Long> done;
         try {
             done = commit.apply(client.sendRows(
@@ -153,7 +154,8 @@ public final class TransactionsApi {
                     rows,
                     bulk,
                     () -> false,
-                    in -> holder.apply(in).stageRepeatably(ClientLogic.formatOf(exchange), rows, readings.getFirst())));
+                    (in, ready) -> holder.apply(in)
+                            .stageAs(partIn.apply(readings.getFirst()), ready.format(), ready.bytes())));
         } catch (TidewaterException staging) {
             done = Transactions.commitDespite(staging, () -> commit.apply(partIn.apply(readings.getFirst())));
         }
@@ -206,8 +208,8 @@ public final class TransactionsApi {
     }
 
     private Answer stage(Exchange exchange) {
-        exchange.parameters().only();
-        byte[] rows = exchange.takeBody();
+        var _ = SentRows.parametersOf(exchange);
+        SentRows rows = SentRows.takeFrom(exchange);
         TableDefinition table = client.describe(exchange);
         Part part = client.sendRows(
                 exchange,
@@ -215,7 +217,7 @@ public final class TransactionsApi {
                 rows,
                 bulk,
                 () -> false,
-                in -> client.transactions(exchange).stage(in, ClientLogic.formatOf(exchange), rows));
+                (in, ready) -> client.transactions(exchange).stage(in, ready.format(), ready.bytes()));
         return Answer.json(new Staged(part.toString()));
     }
 

@@ -146,7 +146,7 @@ public final class Machine {
                         cluster.network().seenFrom(process, true)),
                 new ToyLake(store, pool.apply(Priority.NORMAL), cluster::isUnencodable, world::spend),
                 disk,
-                (format, _, _, _) -> {
+                (format, _, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 },
                 new ClusterLevel(newestLevel));

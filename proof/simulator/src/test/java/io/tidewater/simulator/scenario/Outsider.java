@@ -48,7 +48,7 @@ final class Outsider implements AutoCloseable {
                 transport,
                 new ToyLake(store, host, _ -> false),
                 new Disk(story.world),
-                (_, _, _, _) -> {
+                (_, _, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no rows are decoded here");
                 });
         this.node = new Node(address, story.cluster.settings(), NodeMemory.ample(story.cluster.settings()), env);

@@ -2,6 +2,7 @@ package io.tidewater.core.shard.calls;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.AppendKind;
@@ -59,11 +60,14 @@ final class AppendDecoder {
             return Futures.completed(checked);
         }
         schemas.remember(tablet);
+        // A repeat stores nothing, and its first copy may have been rounded before the table began to gain columns.
+        Rounding rounding =
+                first.isPresent() ? Rounding.USUAL : tablet.definition().rounding();
         try {
-            LogRecord.Append record = checker.checkOnLoop(call, known);
+            LogRecord.Append record = checker.checkOnLoop(call, known, rounding);
             return record != null
                     ? Futures.completed(record)
-                    : inTurn(call, tablet, () -> checker.checkInFull(call, known));
+                    : inTurn(call, tablet, () -> checker.checkInFull(call, known, rounding));
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.BAD_ROWS || refusalForWriter(call, tablet).isEmpty()) {
                 throw e;
