@@ -128,7 +128,7 @@ def test_nor_does_a_producer_that_dies_between_rows(cluster: Cluster, table: str
     assert b"Committed 1 row" in cluster.run(*words, "--command", row).stdout
 
 
-@pytest.mark.parametrize("name", ["b.parquet", "b.jsonl"])
+@pytest.mark.parametrize("name", ["b.arrow", "b.parquet", "b.jsonl"])
 def test_no_part_or_cursor_passes_over_a_file_that_was_never_written(
     cluster: Cluster, table: str, tmp_path: Path, name: str
 ) -> None:

@@ -90,6 +90,33 @@ class DoubtfulInputTest {
         assertThat(read(CSV, text, NOTES, BACKSLASH, Reading.PLAIN)).isEqualTo("{\"id\":1,\"note\":" + json + "}\n");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "C:\\\\scans"         | "C:\\\\scans"
+            "say \\"hi\\", ok"    | "say \\"hi\\", ok"
+            "ends in \\\\"        | "ends in \\\\"
+            """)
+    void escapesBetweenQuotesNeedTheirFlag(String cell, String json) throws IOException {
+        String text = "id,note\n1," + cell + "\n2,\\N\n";
+
+        for (CsvOptions unsaid : List.of(PLAIN, csv(null, null, "\\N"))) {
+            assertThatThrownBy(() -> read(CSV, text, NOTES, unsaid, Reading.PLAIN))
+                    .hasMessageContaining("--quoting escaped");
+        }
+        assertThat(read(CSV, text, NOTES, csv(null, Quoting.ESCAPED, null), Reading.PLAIN))
+                .isEqualTo("{\"id\":1,\"note\":" + json + "}\n{\"id\":2,\"note\":null}\n");
+    }
+
+    @Test
+    void whereEscapesAreBetweenQuotesABackslashOutsideThemIsRefused() throws IOException {
+        CsvOptions escaped = csv(null, Quoting.ESCAPED, null);
+
+        assertThat(read(CSV, "id,note\n1,\"a\\\nb\"\n2,\n3,\"\"\n", NOTES, escaped, Reading.PLAIN))
+                .isEqualTo("{\"id\":1,\"note\":\"a\\nb\"}\n{\"id\":2,\"note\":null}\n{\"id\":3,\"note\":\"\"}\n");
+        assertThatThrownBy(() -> read(CSV, "id,note\n1,C:\\new\n", NOTES, escaped, Reading.PLAIN))
+                .hasMessageContaining("outside quotes");
+    }
+
     @Test
     void aRowOfMarkedNullsIsARowAndOtherBackslashesAreText() throws IOException {
         String nulls = "{\"id\":null,\"note\":null}\n";
@@ -155,6 +182,9 @@ class DoubtfulInputTest {
                 .contains("{\"hour\":null,\"n\":8}");
         assertThat(JSONL.inferSchema(in("{\"n\":{\"ann\":7}}"), PLAIN, reading(null, "who")))
                 .hasToString("who string, n long");
+        var gained = NewColumns.ofFiles(Schema.parse("id long"));
+        JSONL.show(in(frame), Schema.parse("id long"), PLAIN, reading(null, "drop"), gained);
+        assertThat(gained.result().orElseThrow()).hasToString("n long");
     }
 
     @ParameterizedTest
@@ -163,6 +193,7 @@ class DoubtfulInputTest {
         Reading counted = Reading.PLAIN.withEpochUnit(EpochUnit.NS);
         String text = "at\n" + time + "\n";
 
+        assertThat(Inputs.infer(CSV, text)).hasToString(time.equals("-1") ? "at long" : "at timestamptz");
         assertThatThrownBy(() -> read(CSV, text, "at timestamptz", PLAIN, counted))
                 .hasMessageContaining("--cut-nanoseconds");
         assertThat(read(

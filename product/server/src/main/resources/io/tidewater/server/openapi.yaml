@@ -114,7 +114,7 @@ paths:
         - {name: encoding, in: query, description: "CSV. By default the Content-Type's charset, or UTF-8.", schema: {type: string}}
         - {name: date_order, in: query, description: CSV. For dates such as 01/02/2024., schema: {enum: [dmy, mdy]}}
         - {name: decimal_mark, in: query, description: CSV., schema: {enum: [comma, point]}}
-        - {name: quoting, in: query, description: CSV. How a value holds a separator or a line break., schema: {enum: [csv, none, backslash]}}
+        - {name: quoting, in: query, description: CSV. How a value holds a separator or a line break., schema: {enum: [csv, none, backslash, escaped]}}
         - {name: header, in: query, description: CSV. Whether the first line names the columns., schema: {type: boolean}}
         - {name: separator, in: query, description: CSV., schema: {enum: [comma, semicolon, tab, bar]}}
         - {name: "null", in: query, description: CSV. An unquoted value that is null in every column., schema: {type: string}}

@@ -96,7 +96,7 @@ public final class InputFlags {
             names = "--quoting",
             paramLabel = "RULE",
             description =
-                    "CSV: csv if double quotes enclose values, none if they are plain text, or backslash for a database's text export.")
+                    "CSV: csv if double quotes enclose values, none if they are plain text, backslash for a database's text export, or escaped if backslashes escape between quotes.")
     private @Nullable Quoting quoting;
 
     @Option(names = "--keep-empty-rows", description = "CSV: store a row of empty cells as nulls. Default: skip it.")

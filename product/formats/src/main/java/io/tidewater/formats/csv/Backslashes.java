@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.io.Reader;
 
 /**
- * The escapes in the text exports of PostgreSQL, MySQL and ClickHouse. MySQL puts a backslash before a real separator or line
- * break, at which the CSV parser would split the value. This reader disguises those, and {@link #unescape} restores them.
+ * The escapes in the text exports of PostgreSQL, MySQL and ClickHouse. MySQL puts a backslash before a real separator, line
+ * break or quote, at which the CSV parser would end the value. This reader disguises those, and {@link #unescape} restores them.
  */
 final class Backslashes extends Reader {
     private static final String LETTERS = "ntrbfv0";
@@ -29,7 +29,7 @@ final class Backslashes extends Reader {
         int count = text.read(into, offset, length);
         for (int at = offset; at < offset + count; at++) {
             char c = into[at];
-            if (escaped && (c == separator || c == '\n' || c == '\r')) {
+            if (escaped && (c == separator || c == '"' || c == '\n' || c == '\r')) {
                 into[at] = (char) (DISGUISE + c);
             }
             escaped = !escaped && c == '\\';

@@ -15,6 +15,7 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
 
     private final boolean spaced;
     private final boolean escaped;
+    private final boolean escapedInQuotes;
     private final char @Nullable [] nullText;
     private char[] text = new char[256];
     private int[] offsets = new int[17];
@@ -30,7 +31,8 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
     Cells(boolean spaced, CsvOptions options) {
         this.spaced = spaced;
         this.escaped = options.quoting() == CsvOptions.Quoting.BACKSLASH;
-        String mark = options.nullText() == null && escaped ? DATABASE_NULL : options.nullText();
+        this.escapedInQuotes = options.quoting() == CsvOptions.Quoting.ESCAPED;
+        String mark = options.nullText() == null && options.hasEscapes() ? DATABASE_NULL : options.nullText();
         this.nullText = mark == null ? null : mark.toCharArray();
     }
 
@@ -90,6 +92,11 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         return !quoted[cell] && Backslashes.mayHaveEscapes(text, from(cell), to(cell));
     }
 
+    /** Whether it is quoted, and has backslashes that are all spelt as escapes. */
+    boolean mayHaveQuotedEscapes(int cell) {
+        return quoted[cell] && mayHaveEscapes(from(cell), to(cell));
+    }
+
     boolean spansLines() {
         for (int cell = 0; cell < count; cell++) {
             for (int at = from(cell); quoted[cell] && at < to(cell); at++) {
@@ -104,7 +111,7 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
     /** Whether some quoted value has backslashes, and they and its quotes are all spelt as Spark would escape them. */
     boolean mayHaveEscapes() {
         for (int cell = 0; cell < count; cell++) {
-            if (quoted[cell] && mayHaveEscapes(from(cell), to(cell))) {
+            if (mayHaveQuotedEscapes(cell)) {
                 return true;
             }
         }
@@ -154,7 +161,11 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         }
         System.arraycopy(buffer, from, text, at, end - at);
         quoted[count] = isQuoted;
-        offsets[count + 1] = nullText == null || isQuoted ? end : interpret(nullText, at, end);
+        if (isQuoted) {
+            offsets[count + 1] = escapedInQuotes ? Backslashes.unescape(text, at, end) : end;
+        } else {
+            offsets[count + 1] = nullText == null ? end : interpret(nullText, at, end);
+        }
         count++;
     }
 
@@ -163,6 +174,10 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         if (Arrays.equals(text, from, to, mark, 0, mark.length)) {
             hasMarkedNull = true;
             return from;
+        }
+        if (escapedInQuotes && IntStream.range(from, to).anyMatch(at -> text[at] == '\\')) {
+            throw new BadRowException("a backslash outside quotes is text to some programs and an escape to others:"
+                    + " export the file with quotes around every text");
         }
         // A database means the empty string by an empty value.
         quoted[count] = from == to && escaped;

@@ -38,8 +38,7 @@ final class CsvInput {
 
     private static final String QUOTING_HINT = "if quotes in this file are plain text, give --quoting none";
 
-    private static final String ESCAPE_HINT =
-            "Spark escapes with backslashes by default, so write the file with option(\"escape\", \"\\\"\")";
+    private static final String ESCAPE_HINT = "Spark escapes with backslashes by default, so give --quoting escaped";
 
     /** The parser needs some quote. No value can start with the second half of a surrogate pair. */
     private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
@@ -50,6 +49,7 @@ final class CsvInput {
     private final Charset encoding;
     private final long skippedLines;
     private final Dialect dialect;
+    private final boolean quotingUnsaid;
     private final boolean quotingInDoubt;
     private final boolean escapesInDoubt;
     private final EmptyRows emptyRows;
@@ -107,14 +107,14 @@ final class CsvInput {
         skippedLines = source.linesBefore();
         dialect = source.dialect();
         mayStartWithNames = start == null && options.lacksHeader();
-        quotingInDoubt = options.quoting() == null && dialect.mayBeUnquoted();
-        escapesInDoubt = options.quoting() == null && options.origin().namedBySpark();
+        quotingUnsaid = options.quoting() == null;
+        quotingInDoubt = quotingUnsaid && dialect.mayBeUnquoted();
+        escapesInDoubt = quotingUnsaid && options.origin().namedBySpark();
         emptyRows = options.quoting() == Quoting.BACKSLASH ? new EmptyRows.Kept() : options.emptyRows();
         lacksHeader = options.lacksHeader();
         databaseText = new DatabaseText(options, dialect);
         unendedLine = options.origin().unendedLine();
-        lineEnds = new LineEnds(
-                options.quoting() == Quoting.BACKSLASH ? new Backslashes(text, dialect.separator()) : text);
+        lineEnds = new LineEnds(options.hasEscapes() ? new Backslashes(text, dialect.separator()) : text);
         cells = new Cells(dialect.spaced(), options);
         records = CsvReader.builder()
                 .quoteCharacter(options.hasQuotes() ? '"' : NO_QUOTE)
@@ -345,7 +345,12 @@ final class CsvInput {
             if (escapesInDoubt) {
                 throw invalid.withHint(ESCAPE_HINT);
             }
-            throw quotingInDoubt ? invalid.withHint(QUOTING_HINT) : invalid;
+            if (quotingInDoubt) {
+                throw invalid.withHint(QUOTING_HINT);
+            }
+            throw quotingUnsaid && reason.contains("after closing quote")
+                    ? invalid.withHint("if a backslash escapes a quote in this file, give --quoting escaped")
+                    : invalid;
         }
     }
 }

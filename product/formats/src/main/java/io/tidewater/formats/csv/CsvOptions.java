@@ -50,7 +50,9 @@ public record CsvOptions(
         /** It cannot. Quotes and backslashes are text like any other. */
         NONE,
         /** A backslash escapes it, as in the text exports of PostgreSQL, MySQL and ClickHouse. */
-        BACKSLASH
+        BACKSLASH,
+        /** Double quotes enclose it, and a backslash escapes a quote within them, as in Spark's CSV and MySQL's {@code ENCLOSED BY}. */
+        ESCAPED
     }
 
     /**
@@ -122,6 +124,10 @@ public record CsvOptions(
     }
 
     boolean hasQuotes() {
-        return quoting == null || quoting == Quoting.CSV;
+        return quoting != Quoting.NONE && quoting != Quoting.BACKSLASH;
+    }
+
+    boolean hasEscapes() {
+        return quoting == Quoting.BACKSLASH || quoting == Quoting.ESCAPED;
     }
 }

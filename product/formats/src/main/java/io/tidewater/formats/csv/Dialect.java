@@ -33,9 +33,8 @@ record Dialect(char separator, boolean spaced, boolean declared, int width) {
             start.deleteCharAt(0);
             text.read();
         }
-        String unquoted = options.quoting() == CsvOptions.Quoting.BACKSLASH
-                ? ESCAPED.matcher(start).replaceAll("e")
-                : options.hasQuotes() ? QUOTED.matcher(start).replaceAll("q") : start.toString();
+        String unescaped = options.hasEscapes() ? ESCAPED.matcher(start).replaceAll("e") : start.toString();
+        String unquoted = options.hasQuotes() ? QUOTED.matcher(unescaped).replaceAll("q") : unescaped;
         List<String> lines =
                 unquoted.lines().filter(line -> !line.isBlank()).limit(2).toList();
         if (options.lacksHeader()) {

@@ -73,9 +73,7 @@ final class ParallelCsv<T> {
         this.namesFor = namesFor;
         this.notes = notes;
         // A pipe's rows are sent as they come, and a line break after a backslash ends no record.
-        if (pieceCharacters == 0
-                || options.origin().unendedLine() != null
-                || options.quoting() == CsvOptions.Quoting.BACKSLASH) {
+        if (pieceCharacters == 0 || options.origin().unendedLine() != null || options.hasEscapes()) {
             head = fromStart(source);
             pieces = null;
             return;
