@@ -14,15 +14,18 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The heir follows the log](decisions/log/following-the-log.md) How is a takeover kept short?
 - [A node's disk bears witness against a wound-back store](decisions/log/landmarks.md)
 - [K136: why an owner cannot leave a bucket that is wholly down](decisions/log/leaving-a-dead-bucket.md)
+- [Level 5: the records that its four features will add](decisions/log/level-5.md)
 - [Levels: an envelope names the lowest version that holds its contents](decisions/log/levels.md)
 - [The log holds commands, and applying them decides](decisions/log/log-of-commands.md) Why is a record judged when it is applied?
 - [Modelling the chain of segments, with splits, packs and losses](decisions/log/modelling-segments.md)
+- [Only the last release rolls, and nodes serve only at its level or above](decisions/log/only-the-last-release-rolls.md)
 - [What earlier designs teach about retries, abandonment and fences](decisions/log/prior-designs.md) What did Lance and SlateDB learn about retries and fences?
 - [A log as a chain of segments, with several writes in flight](decisions/log/segments.md)
 - [Shards per node](decisions/log/shards-per-node.md) How many logs should a node have?
 - [A log that has lost its end](decisions/log/short-logs.md) How is a log that has lost its end noticed?
 - [Splitting shards](decisions/log/splits.md) How does a shard split under load?
 - [Stored records have types of their own](decisions/log/stored-types.md)
+- [A takeover has five phases, and the checks for a lost store lie behind one interface](decisions/log/takeover-phases.md)
 - [The upgrade to format 3 stops every node once, and claims every shard](decisions/log/upgrade-to-format-3.md)
 - [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md)
 - [When a log moves to another bucket](decisions/log/when-a-log-moves.md)
@@ -39,26 +42,34 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A shard and its node share nothing mutable](decisions/shard/leases.md)
 - [Listing a million tables without writing to their logs](decisions/shard/listing-without-writes.md)
 - [A pass over thousands of partitions](decisions/shard/many-partitions.md) What does a pass over thousands of partitions hold? (superseded)
+- [One queue for each stream](decisions/shard/one-queue-for-each-stream.md) Where is the order of a stream's appends kept?
 - [One rule for repeats](decisions/shard/one-rule-for-repeats.md)
 - [One scheduler, by deadline](decisions/shard/one-scheduler.md) What goes first?
 - [Overload that ends](decisions/shard/overload.md) Why did a node that fell behind stay behind? (superseded in part)
 - [Queue order in a burst](decisions/shard/queue-order.md) Which table goes first? (superseded)
+- [Rows keep their order until they are published](decisions/shard/rows-keep-their-order.md) What must a tablet guarantee before tables can have keys?
 - [When rows become columns](decisions/shard/rows-to-columns.md) Can a burst copy pages? (superseded)
 - [Stuck work, and state that only grows](decisions/shard/stalls-and-state.md) How is stuck work shown, and state bounded?
 - [The last 150 ms of a burst with a node dead](decisions/shard/standing-back.md) Should background work pause for a burst? (superseded)
 - [The node pulls: credit from free row memory, in fair shares](decisions/shard/the-node-pulls.md)
+- [Tokens share a table's room for rows](decisions/shard/tokens-share-a-tables-room.md)
 
 ### Changing and publishing tables
 
+- [A required column becomes optional with a new schema, and nothing else](decisions/table/allowing-nulls.md)
 - [Renaming and dropping columns, through one way to change a definition](decisions/table/changing-a-definition.md)
 - [Deleting and replacing rows: cuts between commits, and rounds that split and then drop](decisions/table/cuts-and-sifting.md)
 - [Fewer PUTs for a merge](decisions/table/fewer-puts.md) Can a commit take under four PUTs?
 - [Columns that writers bring, without a rewrite for each](decisions/table/gained-columns.md)
 - [Keeping hours of snapshots without paying for them at each commit](decisions/table/history-by-time.md) How are hours of snapshots kept cheaply?
+- [A job is a transaction of an empty table, and its outputs reserve their rows before one record decides](decisions/table/jobs-with-several-outputs.md)
 - [Publishing background merges lazily](decisions/table/lazy-publishing.md) Why do background merges share a version? (superseded)
+- [A name that differs from another only in case is refused](decisions/table/names-that-differ-in-case.md)
 - [Every change to a base table is a `TableChange`, and one path rewrites files](decisions/table/one-door-for-changes.md)
+- [One record of demand for each tablet](decisions/table/one-record-of-demand.md) Where does a node remember that a checkpoint is waiting?
 - [Changing a table's partitioning, and sorting its files](decisions/table/partitioning-and-sorting.md)
 - [Removing rows](decisions/table/removing-rows.md) (of an unreleased commit)
+- [A replacement names the receipt that its job read, and the table's home compares the rows](decisions/table/replacing-what-was-read.md)
 - [Retention is a table's own rule, by field id and by two clocks](decisions/table/retention.md)
 - [The rows since a receipt](decisions/table/rows-since-a-receipt.md) (of an unreleased commit)
 - [Schema drift](decisions/table/schema-drift.md) (of an unreleased commit)
@@ -110,6 +121,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Every commit is checked before it is published](decisions/lake/checking-commits.md) What keeps a defect in a writer of manifests from losing rows?
 - [Compaction copies large row groups](decisions/lake/copying-row-groups.md)
+- [Filters on the fields of structs](decisions/lake/filters-on-fields.md) How is a user erased by `user.id`?
 - [Commits built in memory](decisions/lake/iceberg-commits.md) Why are commits built in memory?
 - [Large scans against Iceberg's own reader](decisions/lake/large-scans.md) Is a scan as quick as Iceberg's reader? (superseded in part)
 - [Writing and reading Parquet pages ourselves](decisions/lake/parquet-writer.md) Why our own Parquet writer?
@@ -118,18 +130,22 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Stock readers
 
+- [An added column rewrites nothing](decisions/readers/added-columns-rewrite-nothing.md)
 - [A receipt's DuckDB relation reads its files on demand](decisions/readers/duckdb-over-files.md)
 - [Polars 2 and DuckDB 2 are untested](decisions/readers/polars-2-and-duckdb-2.md)
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
 - [PyIceberg cannot travel to a snapshot that it would filter wrongly](decisions/readers/refusing-time-travel.md) The catalog sees no filter and no snapshot id. How can it refuse one snapshot, and keep followers going?
 - [Engines read without keys, by remote signing](decisions/readers/remote-signing.md)
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
+- [Engines are given an empty folder as a table's location](decisions/readers/trino-and-orphan-files.md)
 - [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md) (superseded in part)
+- [Snapshots that PyIceberg would misread cannot be opened](decisions/readers/withheld-snapshots.md)
 - [A version is withheld from readers that would misread it](decisions/readers/withholding-versions.md) What does a stock reader get while older files are being rewritten?
 
 ### Clients
 
 - [A job has one connection, and nodes relay its appends](decisions/clients/a-job-has-one-connection.md)
+- [The node parses a schema that Python is given as text](decisions/clients/a-schema-as-text.md)
 - [A writer keeps a spare connection](decisions/clients/a-spare-connection.md)
 - [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
 - [Connectors write in the newest schema, and translate former names](decisions/clients/connectors-follow-names.md)
@@ -139,6 +155,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A Kafka cursor says where it was written](decisions/clients/kafka-cursors-are-stamped.md)
 - [The Kafka sink seeks for itself, and checks each table's cursor](decisions/clients/kafka-cursors-decide.md)
 - [A Kafka cursor keeps its gaps, and a commit says where reading began](decisions/clients/kafka-cursors-keep-gaps.md)
+- [The Kafka sink's progress lives in Tidewater, and Connect tells it what an operator wants](decisions/clients/kafka-progress-lives-in-tidewater.md)
+- [The Kafka sink reads Debezium's types by the column that they go to](decisions/clients/kafka-reads-debeziums-types.md)
+- [The Kafka sink ships a converter, and no longer changes the worker](decisions/clients/kafka-ships-a-converter.md)
 - [The Kafka Connect sink: a stream for each table and partition](decisions/clients/kafka-sink.md)
 - [The Kafka sink reads five things from the worker's private fields](decisions/clients/kafka-sink-looks-into-the-worker.md)
 - [The Kafka sink stands before the JSON converter, so that transforms have no defaults to put in](decisions/clients/kafka-transforms-get-no-defaults.md)
@@ -146,38 +165,53 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Leads about Kafka, Flink and Spark](decisions/clients/leads-of-connectors.md)
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
 - [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
+- [Only settling a lost batch lets a job exit with 0](decisions/clients/only-settling-excuses-a-loss.md)
 - [A checkpoint, seal or scan waits for its own client's batches](decisions/clients/reads-wait-for-own-batches.md)
 - [Spark and Flink share one writer, and small tasks carry their rows to the commit](decisions/clients/spark-and-flink.md)
+- [Spark's `once` skips a write only on evidence](decisions/clients/spark-once-needs-evidence.md)
+- [The protocol has a version, and a part's name has a stamp](decisions/clients/the-protocol-has-a-version.md)
 - [One set of value rules, and how Python follows them without a copy](decisions/clients/value-rules.md) How does Python follow the value rules without a copy?
 
 ### The command line and loading files
 
 - [Starting a command in 0.4 s on a JVM](decisions/loading/command-start-up.md) How does a JVM command start quickly?
 - [What a large load by the command line costs, and how it was cut](decisions/loading/cost-of-a-load.md)
+- [A value loses digits only if a person agreed](decisions/loading/digits-need-consent.md) When may a column round or cut a value?
+- [A load that is in doubt names its flag](decisions/loading/doubt-names-its-flag.md) What does a load do when its input can be read in two ways?
 - [Inferring a table from a text file](decisions/loading/inferring-schemas.md) How are a text file's types chosen?
 - [One class guesses types, and pieces are joined by their evidence](decisions/loading/one-guess-of-types.md)
 - [What a file says outside its columns](decisions/loading/outside-the-columns.md) What does a file say outside its columns?
+- [Loading CSV: no strings, and several threads](decisions/loading/reading-csv-in-pieces.md) Why did loading CSV take over ten times as long as in DuckDB?
 - [Loading what pandas saves by default, without guessing](decisions/loading/what-pandas-saves.md)
 
 ### The node's port, threads and monitoring
 
 - [A plain POST, and how a tablet remembers its Idempotency-Key](decisions/server/a-plain-post.md)
+- [A post is dated as early as it may have arrived](decisions/server/a-post-is-as-old-as-it-may-be.md)
 - [Cheaper handshakes](decisions/server/cheaper-handshakes.md) (of an unreleased commit)
+- [A node asks the kernel whether a tokens file is finished](decisions/server/half-written-files.md)
 - [What belongs in the node, and what in the manifest](decisions/server/kubernetes.md)
 - [Keeping appends quick while passes take every core](decisions/server/node-threads.md) How do appends stay quick while passes take every core? (superseded in part)
 - [One tree of memory pools, with a checked total](decisions/server/one-tree-of-memory.md)
 - [Tokens and certificates reload by comparing text](decisions/server/reloading.md)
 - [What a node refuses, and where](decisions/server/request-limits.md) What does a node refuse, and where? (superseded in part)
 - [Seeing a table's size and rate, and naming the busiest, among a million tables](decisions/server/seeing-tables.md)
+- [Setting a rule to the value that it has counts as a change](decisions/server/setting-a-rule-always-counts.md)
+- [The quota of a tablet's state falls gradually](decisions/server/the-quota-falls-gradually.md)
 
 ### Backups, restores and lost objects
 
+- [A backup keeps its earlier runs](decisions/repair/a-backup-keeps-its-earlier-runs.md)
+- [A node takes a new endpoint only on proof, or on its operator's word](decisions/repair/a-new-endpoint-needs-proof.md)
 - [A restore owns its table until that is whole](decisions/repair/a-restore-owns-its-table.md)
+- [A restored table is created with all its schemas, and only a marked table is restored](decisions/repair/a-restored-table-is-born-with-its-history.md)
 - [A trash list is either emptied or spared, by one put-if-absent](decisions/repair/a-trash-list-has-one-fate.md)
 - [A backup reads the logs as a standby does, and keeps tables](decisions/repair/backup-reads-the-logs.md)
+- [A page with two readings, a file that cannot be rewritten, and a store that lists wrongly](decisions/repair/damaged-files-and-wrong-listings.md)
 - [`accept-loss --restored` is gone, and which of its guards stay](decisions/repair/no-restore-in-place.md)
 - [A restore makes a new cluster](decisions/repair/restore-makes-a-new-cluster.md)
 - [Restoring one table into a running cluster, through the front door](decisions/repair/restoring-one-table.md)
+- [A backup takes a job's input only as far as some cursor needs](decisions/repair/the-least-cut-for-jobs.md)
 
 ### Speed
 
@@ -219,6 +253,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Between bursts a node pays for waking: an account of three nodes, and five changes](decisions/speed/waking-less-often.md)
 - [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
 - [Where a kill in a burst costs time: the heirs' socket loops](decisions/speed/where-a-kill-costs-time.md)
+- [Where a burst's time goes](decisions/speed/where-the-time-goes.md) Which phase, and which node, makes the slowest checkpoints slow?
 
 ### Testing
 
@@ -259,6 +294,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
+- [Trying backups, restores, new endpoints and upgrades](decisions/testing/trying-restores.md)
 - [Verdicts on the tests that were loosened before 0.4](decisions/testing/verdicts-on-loosened-tests.md)
 
 ## Bugs
@@ -298,7 +334,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N111: Deleted rows stayed in the logs of a table's other tablets](bugs/shard/n111-deleted-rows-stay-in-other-logs.md)
 - [N112: A column that was dropped before its rows were merged stayed in the log](bugs/shard/n112-dropped-column-stays-in-the-log.md)
 - [N157: One log write under a fast clock stopped a shard's deletions for years](bugs/shard/n157-fast-clock-stops-deletion.md)
-- [N163: each change of owner reads every idle table's metadata](bugs/shard/n163-idle-tables-are-read.md)
+- [N163: each change of owner read every idle table's metadata](bugs/shard/n163-idle-tables-are-read.md)
 - [An empty batch at an outdated offset was acknowledged without its cursor](bugs/shard/n166-an-unsaved-cursor-was-acknowledged.md)
 - [New rows at a stream's used offsets were acknowledged and dropped](bugs/shard/n168-new-rows-at-used-offsets.md)
 - [Other rows under a part's used index were acknowledged and dropped](bugs/shard/n169-other-rows-at-a-parts-index.md)
