@@ -127,6 +127,25 @@ class OutdatedFilesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "struct<a int>, s, true",
+        "list<struct<a int>>, s, true",
+        "struct<t struct<a int>>, s.t, true",
+        "'struct<a int, kept int>', s, false"
+    })
+    void everyReaderWaitsWhileAFileHasOnlyDroppedFieldsOfAStruct(String type, String struct, boolean waits) {
+        var table = new TestTable("id long, s " + type);
+        table.append(Rows.edges(table.schema(), 5, new Random(1)));
+        table.alter(table.schema().addColumn(struct + ".b", Type.LONG));
+
+        table.alter(table.schema().dropColumn(struct + ".a"));
+
+        assertThat(table.lake.misleads(true, table.definition, table.base)).isCompletedWithValue(waits);
+        renew(table);
+        assertThat(table.lake.misleads(true, table.definition, table.base)).isCompletedWithValue(false);
+    }
+
+    @ParameterizedTest
     @CsvSource({"4, 3", "5, 2"})
     void aMetadataFileWithholdsTheSnapshotsOfARewriteOnceEveryNodeUnderstandsThat(int level, int open) {
         var table = new TestTable("x float");

@@ -23,6 +23,7 @@ import io.tidewater.lake.history.Replacements;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -240,6 +242,20 @@ class RemovalTest {
         table.change(new DefinitionChange.AllowNull(path));
         List<?> withNull = path.equals("n") ? Arrays.asList(null, List.of(2)) : Arrays.asList(2, null);
         table.append(Rows.of(table.schema(), 3, row -> row == 0 ? withNull : List.of(2, List.of(2))));
+
+        table.sift(removal, true);
+
+        assertThat(table.rows()).hasSize(left);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s is not null, 1", "s is null, 2", "s is not null and s.x is null, 2"})
+    void aDeleteJudgesAStructWhoseFieldWasAllowedNullsAfterItBegan(String where, int left) {
+        table = new TestTable("s struct<x int not null>");
+        var removal = Removal.of(Filter.parse(where, table.schema()));
+        table.change(new DefinitionChange.AllowNull("s.x"));
+        List<@Nullable List<?>> structs = Arrays.asList(null, Collections.singletonList(null), List.of(2));
+        table.append(Rows.of(table.schema(), 3, row -> Collections.singletonList(structs.get(row))));
 
         table.sift(removal, true);
 

@@ -89,13 +89,24 @@ public final class FileSchemas {
                 change -> change.to() == null || isMisread(change, change.to().type()));
     }
 
-    /** Nobody misreads a dropped field, unless it lies in a list, where PyIceberg may find it by a name that is used again. */
+    /**
+     * Some stock reader misreads each file whose schema id is below this. A dropped field matters in a list, where PyIceberg
+     * may find it by a name that is used again, and wherever it matters {@link #oldestThatIsReadRightlyOnJava on Java}.
+     */
     static int oldestThatIsReadRightly(TableDefinition table) {
         return oldestAfter(
                 table,
                 change -> change.to() == null
-                        ? change.repeated()
+                        ? change.repeated() || change.leavesOnlyAddedFields(table)
                         : isMisread(change, change.to().type()));
+    }
+
+    /**
+     * The same for engines on Iceberg's Java library. Trino takes a struct for null if a file has only dropped fields of it.
+     * Files can lack any added field, so only one that the struct was created with rules that out.
+     */
+    static int oldestThatIsReadRightlyOnJava(TableDefinition table) {
+        return oldestAfter(table, change -> change.leavesOnlyAddedFields(table));
     }
 
     private static int oldestAfter(TableDefinition table, Predicate<FieldChange> changes) {

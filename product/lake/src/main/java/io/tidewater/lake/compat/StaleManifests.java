@@ -16,11 +16,11 @@ public final class StaleManifests {
     /**
      * Whether such a reader misreads any of these manifests, or of their files.
      *
-     * @param onJava whether it is built on Iceberg's Java library, which reads every change of schema rightly
+     * @param onJava whether it is built on Iceberg's Java library, which misreads far fewer older files
      */
     public static boolean mislead(boolean onJava, List<? extends ManifestFile> manifests, TableDefinition table) {
-        int neededOnJava = FileSchemas.wereMiswritten(table.schema().fields()) ? 0 : FileSchemas.UNNAMED;
-        int needed = onJava ? neededOnJava : FileSchemas.oldestThatIsReadRightly(table);
+        int needed =
+                onJava ? FileSchemas.oldestThatIsReadRightlyOnJava(table) : FileSchemas.oldestThatIsReadRightly(table);
         return !among(manifests, table).isEmpty()
                 || !withFilesBefore(needed, manifests).isEmpty();
     }
