@@ -2,6 +2,7 @@ package io.tidewater.core.shard.calls;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -108,9 +109,10 @@ public final class CaseTwins {
                 .toList();
     }
 
+    /** The tables that keep jobs are exempt. Otherwise one job opened as {@code Air.enrich} would keep {@code air} from having any. */
     private CompletableFuture<Void> check(TableName table) {
         TableName folded = table.folded();
-        if (!isInForce() || (table.equals(folded) && !isMarked(folded.namespace()))) {
+        if (!isInForce() || table.namespace().equals(JobName.RECORDS) || (table.equals(folded) && !isMarked(folded.namespace()))) {
             return Futures.done();
         }
         // This shard may have the mark before the others do, so a name with capitals always waits for them.
