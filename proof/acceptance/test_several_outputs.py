@@ -154,15 +154,16 @@ def test_the_manuals_commands(frail: FrailCluster, tmp_path: Path) -> None:
     env = CLEAN_ENV | frail.env | {"PATH": f"{ROOT}:{os.environ['PATH']}"}
     with connect(frail) as client:
         create_tables(client)
-        for ids in ([1, 2], [3]):
+        assert frail.json("job", "list") == []
+        for ids in ([1, 2], [], [3]):
             with client.stream(INPUTS[0], "feed") as stream:
                 stream.append([{"id": each} for each in ids])
             subprocess.run(["bash", "-c", job], cwd=tmp_path, env=env, check=True, timeout=PATIENCE_S)
         assert sorted(client.scan("air.detail").to_polars()["id"]) == [1, 2, 3]
-        assert sorted(client.scan("air.summary").to_polars()["flights"]) == [1, 2]
+        assert sorted(client.scan("air.summary").to_polars()["flights"]) == [0, 1, 2]
 
         listing, *changes = (line.partition("#")[0].split()[1:] for line in manage.splitlines())
-        assert re.search(rb"air.enrich +2 +air.detail +3 rows written", frail.run(*listing).stdout)
+        assert re.search(rb"air.enrich +3 +air.detail +3 rows written", frail.run(*listing).stdout)
         for change in changes:
             frail.run(*change, "--yes")
         assert (client.list_jobs(), client.list_transactions("air.detail")) == ([], [])

@@ -66,8 +66,11 @@ class TidewaterError(Exception):
     @classmethod
     def from_reply(cls, reply: Mapping[str, Any]) -> Self:
         try:
-            return cls(ErrorCode(reply["code"]), reply["message"])
-        except (KeyError, ValueError):
+            message = reply["message"]
+            if message.startswith('there is no op "') and message.endswith('"'):
+                message += ": the node is older than this client. Upgrade the nodes first"
+            return cls(ErrorCode(reply["code"]), message)
+        except (KeyError, ValueError, AttributeError):
             return cls(ErrorCode.INTERNAL, f"a node sent an error that this client does not know: {reply}")
 
 

@@ -62,7 +62,9 @@ public sealed interface Reply {
         }
 
         public TidewaterException toException() {
-            return new TidewaterException(code, message);
+            boolean unknownCall = message.startsWith("there is no op \"") && message.endsWith("\"");
+            return new TidewaterException(
+                    code, unknownCall ? message + ": the node is older than this client. Upgrade the nodes first" : message);
         }
     }
 

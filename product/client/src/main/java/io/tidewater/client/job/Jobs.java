@@ -87,7 +87,13 @@ public final class Jobs {
                 caller,
                 operation -> operation
                         .adopt(new Tables(caller, scheduler).forEachIn(JobName.RECORDS, table -> list(table.name())))
-                        .thenApply(lists -> lists.stream().flatMap(List::stream).toList()));
+                        .thenApply(lists -> lists.stream().flatMap(List::stream).toList())
+                        .exceptionallyCompose(Futures.on(ErrorCode.NO_SUCH_TABLE, () -> Futures.completed(List.of())))
+                        .exceptionallyCompose(Futures.on(ErrorCode.FORBIDDEN, () -> {
+                            throw new TidewaterException(
+                                    ErrorCode.FORBIDDEN,
+                                    "listing all jobs needs a token that may read every namespace (*). Name a namespace");
+                        })));
     }
 
     public CompletableFuture<JobState> describe(JobName job) {
