@@ -2,12 +2,14 @@
 
 import sys
 import uuid
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import pytest
 
 import tidewater
 from tidewater import ErrorCode, JobOutput, TidewaterError
+from tidewater._read._scan import Reading
 
 NODES = 1
 
@@ -78,6 +80,51 @@ def test_a_run_that_goes_wrong_stores_nothing(line: Pipeline) -> None:
         line.open().abandon()
     assert refusal.value.code is ErrorCode.TRANSACTION_FENCED
     assert line.outputs() == [[], []]
+    line.run()
+    assert line.outputs() == [[1, 2], [1, 2]]
+
+
+@pytest.mark.parametrize("way", ["to_arrow", "to_duckdb", "count"])
+def test_a_read_that_failed_does_not_count_though_the_job_caught_its_error(line: Pipeline, way: str) -> None:
+    line.run()
+    with line.tw.transaction(line["a"], "erase") as out:
+        out.commit(replace="id = 1")
+    line.send("a", 3)
+    with (
+        pytest.raises(TidewaterError, match=f"reading {line['a']} has failed"),
+        line.open() as job,
+        pytest.raises(TidewaterError, match="rows_replaced"),
+    ):
+        getattr(job.new_rows(line["a"]), way)()
+    with line.open() as job:
+        with pytest.raises(TidewaterError, match="rows_replaced"):
+            getattr(job.new_rows(line["a"]), way)()
+        job.append(line["x"], job.new_rows(line["a"], include_replacements=True))
+    assert line.outputs()[0] == [1, 2, 3]
+
+
+def test_a_read_that_broke_off_counts_only_once_it_is_repeated(line: Pipeline, monkeypatch: pytest.MonkeyPatch) -> None:
+    def break_off(_: object) -> Iterator[object]:
+        raise TidewaterError(ErrorCode.CORRUPT, "a damaged file")
+        yield
+
+    def read_in_vain(job: tidewater.Job) -> tidewater.Scan:
+        rows = job.new_rows(line["a"])
+        with monkeypatch.context() as patch, pytest.raises(TidewaterError, match="damaged"):
+            patch.setattr(Reading, "__iter__", break_off)
+            rows.to_arrow()
+        return rows
+
+    with pytest.raises(TidewaterError, match="has failed"), line.open() as job:
+        assert read_in_vain(job).count() == 1
+    with line.open() as job:
+        job.append(line["x"], read_in_vain(job))
+    assert line.outputs() == [[1], []]
+
+
+def test_an_input_misspelt_in_capitals_does_not_keep_its_namespace_from_having_jobs(line: Pipeline) -> None:
+    with pytest.raises(TidewaterError, match="no table"):
+        line.tw.job("copy", inputs=[line["a"].capitalize()])
     line.run()
     assert line.outputs() == [[1, 2], [1, 2]]
 

@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
@@ -44,6 +45,7 @@ def test_a_late_row_stops_the_commit_of_a_job_that_has_read(tw: tidewater.Client
         out.append([{"id": 1, "day": "mon"}, {"id": 2, "day": "mon"}])
         send(tw, table, "mon", 4)
         tw.scan(table).count()
+        tw.scan(table).to_arrow()
         with pytest.raises(TidewaterError) as refusal:
             out.commit(replace=MONDAY)
     assert refusal.value.code is ErrorCode.ROWS_CHANGED
@@ -87,3 +89,37 @@ def test_one_read_serves_later_commits_until_the_job_says_otherwise(tw: tidewate
             out.commit(read=tw.checkpoint(table))
         out.commit(replace="day = 'tue'", read=False)
     assert ids(tw, table) == []
+
+
+@pytest.mark.parametrize("glance", [lambda scan: scan().count(), lambda scan: scan(limit=1).to_arrow()])
+def test_a_glance_between_commits_does_not_pass_for_reading_the_next_day(
+    tw: tidewater.Client, table: str, glance: Callable[[Callable[..., tidewater.Scan]], object]
+) -> None:
+    with tw.transaction(table, "days") as out:
+        tw.scan(table).to_arrow()
+        send(tw, table, "tue", 5)
+        out.commit(replace=MONDAY)
+        glance(partial(tw.scan, table))
+        with pytest.raises(TidewaterError, match="since the job read them"):
+            out.commit(replace="day = 'tue'")
+    with tw.transaction(table, "days") as out:
+        for each in range(3):
+            glance(partial(tw.scan, table))
+            out.append([{"id": each, "day": "mon"}])
+            out.commit(replace=MONDAY)
+    assert ids(tw, table) == [2, 3, 5]
+
+
+def test_the_oldest_receipt_counts_though_a_newer_one_was_used_first(tw: tidewater.Client, table: str) -> None:
+    old = tw.checkpoint(table)
+    send(tw, table, "mon", 4)
+    with tw.transaction(table, "dedupe") as out:
+        tw.checkpoint(table)
+        out.append(old.scan(where=MONDAY))
+        with pytest.raises(TidewaterError, match="since the job read them"):
+            out.commit(replace=MONDAY)
+
+
+def test_a_node_that_cannot_check_a_replacement_is_called_old() -> None:
+    reply = {"code": "bad_request", "message": 'there is no op "commit_if_unchanged"'}
+    assert "Upgrade the nodes first" in TidewaterError.from_reply(reply).message

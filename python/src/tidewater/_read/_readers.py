@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from functools import partial
 from itertools import chain, repeat, takewhile
 from operator import is_not
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Self
 
 import pyarrow as pa
 
@@ -36,11 +36,29 @@ def quoted(schema: pa.Schema) -> list[str]:
     return ['"' + name.replace('"', '""') + '"' for name in schema.names]
 
 
+class LastRead:
+    """Whether a scan's last read has failed. A job must not then count the scan's rows as read."""
+
+    def __init__(self) -> None:
+        self.failed = False
+
+    def begun(self) -> Self:
+        self.failed = False
+        return self
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.failed |= kind is not None
+
+
 class AllOrFailure:
     """A generator that has raised, or was interrupted, would end cleanly when it is read on."""
 
-    def __init__(self, batches: Iterator[pa.RecordBatch]) -> None:
+    def __init__(self, batches: Iterator[pa.RecordBatch], last_read: LastRead) -> None:
         self._batches = batches
+        self._last_read = last_read
         self._failure: TidewaterError | None = None
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
@@ -67,7 +85,8 @@ class AllOrFailure:
             raise TidewaterError(self._failure.code, self._failure.message)
         self._failure = TidewaterError(ErrorCode.UNAVAILABLE, "the scan was interrupted: run it again")
         try:
-            batch = next(self._batches, None)
+            with self._last_read:
+                batch = next(self._batches, None)
         except TidewaterError as failure:
             self._failure = failure
             raise

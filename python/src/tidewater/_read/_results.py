@@ -12,9 +12,10 @@ from .._errors import ErrorCode, TidewaterError
 from .._net._protocol import Message
 from .._net._session import Session
 from .._values._frames import to_polars
+from .._write._own_reads import Read
 from .._write._parts import start
 from ._checkpoint import Checkpoints
-from ._readers import in_duckdb
+from ._readers import LastRead, in_duckdb
 from ._scan import count_rows, read_rows
 
 if TYPE_CHECKING:
@@ -30,6 +31,11 @@ def _has_uuids_in_a_list(arrow: pa.DataType, in_list: bool = False) -> bool:
     return (in_list and arrow == pa.uuid()) or any(_has_uuids_in_a_list(part, in_list) for part in parts)
 
 
+def _pinned_name(table: str, metadata_location: str) -> str:
+    key = metadata_location.rpartition("objects/")[2].removesuffix(".metadata.json")
+    return f"{table}@{key.replace('/', '~')}"
+
+
 @dataclass(frozen=True)
 class Scan:
     """A query of one table. Each read runs it afresh, and gives every row or raises."""
@@ -37,7 +43,9 @@ class Scan:
     table: str
     request: Message
     _session: Callable[[], Session] = field(repr=False, compare=False)
+    _position: str | None = field(default=None, repr=False, compare=False)
     _exported: list[pa.Field] = field(default_factory=list, repr=False, compare=False)
+    _last_read: LastRead = field(default_factory=LastRead, repr=False, compare=False)
 
     @classmethod
     def of(
@@ -50,6 +58,7 @@ class Scan:
         base_only: bool,
         since: str | None = None,
         include_replacements: bool = False,
+        position: str | None = None,
     ) -> Self:
         names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
         if not isinstance(since, str | None):
@@ -57,25 +66,27 @@ class Scan:
         request = {"columns": names, "where": where, "limit": limit, "base_only": base_only}
         if include_replacements:
             request["include_replacements"] = True
-        return cls(table, request if since is None else request | {"since": since}, session)
+        return cls(table, request if since is None else request | {"since": since}, session, position)
 
-    def _note_read(self) -> Session:
+    def _note_read(self, counting: bool = False) -> Session:
         """Tells the transactions that are open on the table which version they may take this read to have seen."""
-        session = self._session()
+        session, glance = self._session(), counting or self.request["limit"] is not None
         table, _, pin = self.table.replace("~", "@", "@" not in self.table).partition("@")
         if pin:
-            session.reads.note(table, f"{table}@{pin}")
-        elif session.reads.needs_receipt(table):
+            session.reads.note(table, Read(f"{table}@{pin}", self._position, glance))
+        elif session.reads.needs_receipt(table, glance):
             if self.request["base_only"]:
                 reply = start(session, {"op": "describe_table", "table": table})()["receipt"]
             else:
                 reply = session.run_after_queued([table], lambda: Checkpoints(session.router).checkpoint(table))
-            session.reads.note(table, Receipt.from_reply(reply, self._session).pinned_name)
+            pinned_name = _pinned_name(table, reply["metadata_location"])
+            session.reads.note(table, Read(pinned_name, reply["position"], glance))
         return session
 
     def to_reader(self) -> pa.RecordBatchReader:
         """Batches as they arrive, in bounded memory."""
-        return read_rows(self._note_read(), self.table, self.request)
+        with self._last_read.begun():
+            return read_rows(self._note_read(), self.table, self.request, self._last_read)
 
     def to_arrow(self) -> pa.Table:
         return self.to_reader().read_all()
@@ -118,11 +129,13 @@ class Scan:
         if "@" in self.table and self.request["limit"] is None and find_spec("fsspec"):
             from ._duckdb import relation_of
 
-            return relation_of(self._note_read(), self.table, self.request, connection)
+            with self._last_read.begun():
+                return relation_of(self._note_read(), self.table, self.request, connection)
         return in_duckdb(self.to_arrow(), connection)
 
     def count(self) -> int:
-        return count_rows(self._note_read(), self.table, self.request)
+        with self._last_read:
+            return count_rows(self._note_read(counting=True), self.table, self.request)
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
         return iter(self.to_reader())
@@ -169,14 +182,13 @@ class Receipt:
             receipt["position"],
             session,
         )
-        session().reads.note(made.table, made.pinned_name)
+        session().reads.note(made.table, Read(made.pinned_name, made.position))
         return made
 
     @property
     def pinned_name(self) -> str:
         """The name under which the Iceberg catalog serves this version."""
-        key = self.metadata_location.rpartition("objects/")[2].removesuffix(".metadata.json")
-        return f"{self.table}@{key.replace('/', '~')}"
+        return _pinned_name(self.table, self.metadata_location)
 
     def scan(
         self,
@@ -191,7 +203,9 @@ class Receipt:
 
         If a commit has replaced rows since then, reading raises `rows_replaced` unless `include_replacements` is given.
         """
-        return Scan.of(self._session, self.pinned_name, columns, where, limit, True, since, include_replacements)
+        return Scan.of(
+            self._session, self.pinned_name, columns, where, limit, True, since, include_replacements, self.position
+        )
 
     def to_arrow(self) -> pa.Table:
         return self.scan().to_arrow()

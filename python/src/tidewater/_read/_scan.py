@@ -27,7 +27,7 @@ from .._tables import Tables
 from .._unbroken import unbroken
 from ._held import HeldRows
 from ._parquet import begin_with, fit_in_order
-from ._readers import AllOrFailure
+from ._readers import AllOrFailure, LastRead
 from ._response import FilesFailed, Frames, Item, Part, Response, ScanError
 
 T = TypeVar("T")
@@ -301,7 +301,7 @@ def _await_queued(session: Session, table: str, request: Message) -> None:
         session.run_after_queued([table], lambda: asyncio.sleep(0))
 
 
-def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:
+def read_rows(session: Session, table: str, request: Message, last_read: LastRead) -> pa.RecordBatchReader:
     _await_queued(session, table, request)
     reading = Reading(session, table, request)
 
@@ -316,7 +316,7 @@ def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchR
 
     limit = request["limit"]
     batches = iter(reading) if limit is None else up_to_the_limit(limit)
-    return pa.RecordBatchReader.from_batches(reading.schema, AllOrFailure(batches))
+    return pa.RecordBatchReader.from_batches(reading.schema, AllOrFailure(batches, last_read))
 
 
 def count_rows(session: Session, table: str, request: Message) -> int:

@@ -71,7 +71,12 @@ class Jobs:
 
     async def states(self, namespace: str | None) -> list[Message]:
         if namespace is None:
-            tables = await Tables(self.router).names(JOB_RECORDS)
+            try:
+                tables = await Tables(self.router).names(JOB_RECORDS)
+            except TidewaterError as refusal:
+                if refusal.code is not ErrorCode.FORBIDDEN:
+                    raise
+                raise TidewaterError(ErrorCode.FORBIDDEN, _NAME_A_NAMESPACE) from None
             return [state for table in tables for state in await self.states(table.partition(".")[2])]
         return list((await self.router.call({"op": "list_jobs", "namespace": namespace}))["jobs"])
 
@@ -100,7 +105,7 @@ class Job:
         self._token: int = opened["token"]
         self._receipts = {receipt.table: receipt for receipt in receipts}
         self._new_part = new_part
-        self._read: dict[str, str] = {}
+        self._read: dict[str, Scan] = {}
         self._own: dict[str, PartWriter] = {}
         self._parts: dict[str, list[Part]] = {}
         self._ended = False
@@ -128,12 +133,13 @@ class Job:
     ) -> Scan:
         """The input's rows that no earlier commit has read. Those that `where` leaves out count as read too.
 
-        The commit moves on only the inputs for which this was called.
+        The commit moves on only the inputs for which this was called. It is refused if reading one of them has failed,
+        unless the rows were then read again.
         """
         receipt, since = self.receipt(table), self._state.inputs.get(table)
         rows = receipt.scan(columns, where=where, since=since, include_replacements=include_replacements)
         with self._step("a read has failed"):
-            self._read[table] = receipt.position
+            self._read[table] = rows
         return rows
 
     def append(self, table: str, rows: Rows | Iterable[ArrowStream]) -> None:
@@ -160,6 +166,10 @@ class Job:
         """
         with self._step("its commit has not succeeded"):
             self._ended = True
+            for table, rows in self._read.items():
+                if rows._last_read.failed:
+                    why = f"reading {table} has failed, and a commit would skip its rows for good"
+                    raise TidewaterError(ErrorCode.BAD_REQUEST, f"{self} stored nothing: {why}. Run it again")
             for writer in self._own.values():
                 writer.send_held()
             for table, writer in self._own.items():
@@ -170,7 +180,7 @@ class Job:
                 "job": self._state.name,
                 "token": self._token,
                 "number": self.commits + 1,
-                "inputs": [{"table": table, "position": position} for table, position in self._read.items()],
+                "inputs": [{"table": table, "position": self._receipts[table].position} for table in self._read],
                 "outputs": [{"table": table, "parts": parts} for table, parts in named.items() if parts],
             }
             start(self._session, call)()
@@ -217,4 +227,5 @@ class Job:
             raise TidewaterError(ErrorCode.BAD_REQUEST, why)
 
 
+_NAME_A_NAMESPACE = "listing all jobs needs a token that may read every namespace (*). Name a namespace"
 _OF_ONE_PROCESS = "a job's run belongs to the process that opened it: have others call stage, and append their parts"

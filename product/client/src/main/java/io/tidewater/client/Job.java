@@ -11,11 +11,9 @@ import io.tidewater.api.transaction.Part;
 import io.tidewater.client.job.JobRun;
 import io.tidewater.client.scan.Scan;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Job implements AutoCloseable {
     private final Tidewater client;
     private final JobRun run;
-    private final Set<TableName> read = new HashSet<>();
+    private final Map<TableName, Scan> read = new LinkedHashMap<>();
     private final Map<TableName, StagedPart> own = new LinkedHashMap<>();
     private final Map<TableName, List<Part>> parts = new LinkedHashMap<>();
     private boolean appended;
@@ -77,7 +75,7 @@ public final class Job implements AutoCloseable {
         }
         checkUsable();
         Scan rows = client.scan(receipt, request.withSince(run.state().positionIn(receipt.table())));
-        read.add(receipt.table());
+        read.put(receipt.table(), rows);
         return rows;
     }
 
@@ -110,14 +108,20 @@ public final class Job implements AutoCloseable {
         unusable = null;
     }
 
-    /** Ends the run, and returns the commit's number once every output has it. */
+    /** Ends the run, and returns the commit's number once every output has it. It is refused if the last scan of an input has failed. */
     public long commit() {
+        checkUsable();
+        read.forEach((table, rows) -> {
+            if (rows.hasFailed()) {
+                unusable = "reading " + table + " has failed, and a commit would skip its rows for good";
+            }
+        });
         checkUsable();
         unusable = "it has ended";
         var finishing = new LinkedHashMap<TableName, CompletableFuture<Part>>();
         own.forEach((table, part) -> finishing.put(table, part.finishLater()));
         finishing.forEach((table, part) -> partsOf(table).add(client.await(part)));
-        return client.await(client.async().jobs().commit(run.handle().havingRead(read), parts));
+        return client.await(client.async().jobs().commit(run.handle().havingRead(read.keySet()), parts));
     }
 
     /** Ends the run on purpose without a commit. The next run reads the same rows. */

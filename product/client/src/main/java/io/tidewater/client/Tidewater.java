@@ -379,15 +379,19 @@ public final class Tidewater implements AutoCloseable {
 
     public Scan scan(String table, ScanRequest request) {
         TableName name = TableName.parse(table);
-        if (reads.needsReceipt(name)) {
-            reads.note(request.baseOnly() ? await(async.tables().describe(name)).receipt() : checkpoint(table));
+        if (reads.needsReceipt(name, request)) {
+            reads.noteScan(
+                    request.baseOnly()
+                            ? await(async.tables().describe(name)).receipt()
+                            : await(async.checkpoints().checkpoint(name)),
+                    request);
         }
         return async.scans().read(name, request, opening -> await(opening));
     }
 
     /** Reads exactly the receipt's rows, or {@link ScanRequest#withSince those since} an earlier receipt's position. */
     public Scan scan(Receipt receipt, ScanRequest request) {
-        reads.note(receipt);
+        reads.noteScan(receipt, request);
         return async.scans().read(receipt.table(), PinnedName.idOf(receipt), request, opening -> await(opening));
     }
 

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.job.JobState;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.client.Tidewater;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -50,6 +52,28 @@ class JobsTest {
         assertThat(ids("air.detail")).containsExactlyInAnyOrder(0L, 1L, 2L);
         assertThat(ids("air.summary")).containsExactlyInAnyOrder(1L, 2L);
         assertThat(tidewater.listJobs("air")).extracting(JobState::commits).containsExactly(2L);
+    }
+
+    @Test
+    void aRunWhoseScanHasFailedCannotCommit() {
+        tidewater.createTable("torn.in", "id long");
+        try (var feed = tidewater.stream("torn.in", "feed")) {
+            // Too many to come in one piece with the schema.
+            feed.append(new Random(1)
+                    .longs(100_000)
+                    .mapToObj(id -> Map.of("id", id))
+                    .toList());
+        }
+        try (var client = Tidewater.builder(shared.first.address())
+                        .files(FileSource.OFF)
+                        .build();
+                var job = client.job("copy", List.of("torn.in"))) {
+            var rows = job.newRows("torn.in");
+            Thread.currentThread().interrupt();
+            assertThatThrownBy(rows::readAll).isInstanceOf(RuntimeException.class);
+            assertThat(Thread.interrupted()).isTrue();
+            assertThatThrownBy(job::commit).hasMessageContaining("reading torn.in has failed");
+        }
     }
 
     @Test

@@ -197,6 +197,31 @@ class TransactionsTest {
     }
 
     @Test
+    void aLaterLookAtTheTableDoesNotPassForWhatTheJobRead() {
+        String table = "reread.look";
+        tidewater.createTable(table, COLUMNS);
+        send(table, 0, 2);
+        var old = tidewater.checkpoint(table);
+        send(table, 2, 3);
+        try (var out = tidewater.transaction(table, "days")) {
+            tidewater.checkpoint(table);
+            tidewater.scan(old, ScanRequest.all()).readAll();
+            out.commit("first", List.of(), "id < 1");
+            tidewater.count(table, ScanRequest.all());
+            assertThatThrownBy(() -> out.commit("second", List.of(), "id >= 1"))
+                    .hasMessageContaining("(1 then, 2 now)");
+        }
+        try (var out = tidewater.transaction(table, "days")) {
+            for (int round = 0; round < 3; round++) {
+                tidewater.count(table, ScanRequest.all());
+                out.append(rows(2, 3));
+                out.commit("again", List.of(), "id >= 1");
+            }
+        }
+        assertThat(ids(table)).containsExactly(2L);
+    }
+
+    @Test
     void overHttpAReplacementNamesTheReceiptThatItRead() {
         String table = shared.nameOnSecond("reread");
         Http http = shared.first;

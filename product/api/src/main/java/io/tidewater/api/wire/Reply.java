@@ -64,7 +64,8 @@ public sealed interface Reply {
         public TidewaterException toException() {
             boolean unknownCall = message.startsWith("there is no op \"") && message.endsWith("\"");
             return new TidewaterException(
-                    code, unknownCall ? message + ": the node is older than this client. Upgrade the nodes first" : message);
+                    code,
+                    unknownCall ? message + ": the node is older than this client. Upgrade the nodes first" : message);
         }
     }
 

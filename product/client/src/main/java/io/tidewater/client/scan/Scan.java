@@ -101,6 +101,11 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         return schema;
     }
 
+    /** Whether reading it has thrown. */
+    public boolean hasFailed() {
+        return failure != null;
+    }
+
     /**
      * The remaining batches.
      *

@@ -112,7 +112,9 @@ public final class CaseTwins {
     /** The tables that keep jobs are exempt. Otherwise one job opened as {@code Air.enrich} would keep {@code air} from having any. */
     private CompletableFuture<Void> check(TableName table) {
         TableName folded = table.folded();
-        if (!isInForce() || table.namespace().equals(JobName.RECORDS) || (table.equals(folded) && !isMarked(folded.namespace()))) {
+        if (!isInForce()
+                || table.namespace().equals(JobName.RECORDS)
+                || (table.equals(folded) && !isMarked(folded.namespace()))) {
             return Futures.done();
         }
         // This shard may have the mark before the others do, so a name with capitals always waits for them.
