@@ -158,6 +158,13 @@ class DoubtfulInputTest {
                 .isEqualTo(new byte[] {0, 1, 2});
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\\xAAbc", "\\x00\\xFF", "0x"})
+    void otherProgramsBytesAreNotMisread(String cell) {
+        assertThatThrownBy(() -> read(CSV, "b\n" + cell + "\n", "b binary", PLAIN, Reading.PLAIN))
+                .hasMessageContaining("--binary hex");
+    }
+
     @Test
     void escapedBytesNameTheFlagForATextExport() throws IOException {
         String text = "id\tb\n1\t\\\\x00ff10ab\n";
@@ -212,6 +219,8 @@ class DoubtfulInputTest {
                 "Sun, 03 May 2026 20:15:00 GMT",
                 "May 3, 2026, 8:15 PM Z",
                 "03/May/2026:22:15:00 +0200",
+                "Sun May  3 20:15:00 UTC 2026",
+                "Sun May 03 22:15:00 +0200 2026",
                 "2026-05-03 20:34:32+00:19:32",
                 "Sun May 03 2026 22:15:00 GMT+0200 (Central European Summer Time)",
                 "2026-05-03 22:15:00 +0200 CEST",

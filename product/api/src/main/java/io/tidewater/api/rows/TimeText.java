@@ -42,7 +42,9 @@ record TimeText(
     private static final List<Pattern> SPELLINGS = List.of(
             spelling(YEAR + "[-/.](?<month>\\d\\d?)[-/.]" + DAY),
             spelling(ORDINAL + "[-/ ]" + MONTH + "[-/ ]" + YEAR),
-            spelling(MONTH + " " + ORDINAL + ",? " + YEAR));
+            spelling(MONTH + " " + ORDINAL + ",? " + YEAR),
+            // C's ctime and the date command put the year last.
+            Pattern.compile(WEEKDAY + MONTH + " {1,2}" + DAY + CLOCK + " " + YEAR, Pattern.CASE_INSENSITIVE));
 
     private static Pattern spelling(String date) {
         return Pattern.compile(WEEKDAY + date + CLOCK, Pattern.CASE_INSENSITIVE);

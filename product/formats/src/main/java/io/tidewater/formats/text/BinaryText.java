@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * value proves nothing, so when the user has not said which it is, the column is judged as a whole.
  */
 final class BinaryText {
-    private static final Pattern HEX = Pattern.compile("(?:0[xX])?(?:[0-9a-f]++|[0-9A-F]++)");
+    private static final Pattern HEX = Pattern.compile("(?:0[xX])?(?:[0-9a-f]++|[0-9A-F]++)|0[xX]");
+    private static final Pattern POSTGRES = Pattern.compile("\\\\x[0-9a-f]*+");
     private static final Pattern PREFIX = Pattern.compile("^(?:0[xX]|\\\\x)");
 
     private final @Nullable BinarySpelling spelling;
@@ -30,7 +31,12 @@ final class BinaryText {
 
     Object parse(String text) {
         // PostgreSQL writes a backslash and an x first, which no Base64 has.
-        if (spelling == BinarySpelling.HEX || (spelling == null && text.startsWith("\\x"))) {
+        boolean marked = spelling == null && text.startsWith("\\x");
+        if (marked && !POSTGRES.matcher(text).matches()) {
+            throw new BadRowException(Lexer.show(text) + " may mix bytes and text, as DuckDB prints a blob: export"
+                    + " the column with hex(), and give --binary hex");
+        }
+        if (spelling == BinarySpelling.HEX || marked) {
             try {
                 return HexFormat.of().parseHex(PREFIX.matcher(text).replaceFirst(""));
             } catch (IllegalArgumentException e) {

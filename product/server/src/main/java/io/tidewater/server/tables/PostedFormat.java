@@ -135,7 +135,7 @@ record PostedFormat(FileFormat format, boolean declared, CsvOptions csv, Reading
         }
         String message = withParametersForFlags(refusal);
         // A refusal that names a column is of a body that was JSON after all.
-        if (!declared && !message.contains(", column \"")) {
+        if (!declared && !message.contains(", column \"") && !message.startsWith("column \"")) {
             message +=
                     ". The body was read as JSON: for another format, send Content-Type: text/csv or " + Answer.ARROW;
         } else if (format == FileFormat.CSV && !Compression.isCompressed(body) && isOneLine(body)) {
