@@ -10,6 +10,7 @@ An independent model-run test tried the rules for loads on real processes, with 
 | --- | --- |
 | 60 drawn CSV files of over twelve pieces, with quoted line breaks, rows inside quotes, values longer than a piece, stray quotes, emoji, three line endings, UTF-16, and a bad row just before a piece's end | Every good file gave the drawn rows, and every bad one stored nothing. 0.4 ran beside those with a header, and DuckDB beside those in UTF-8. DuckDB counts records, not lines, so its error lines cannot be compared |
 | about 35 exports of pandas, Polars and DuckDB: into a declared table, a gaining one, `--like`, and a post | the frame's values, or a refusal that names the cause |
+| 20 exports of a real PostgreSQL table | with the flag that each refusal named, the table's values, apart from the faults below and PostgreSQL's own styles of dates and bytes, which are refused |
 | 120 variants of a CSV and a JSON file, as people save them | no misreading |
 | nanoseconds in 15 Python forms, and long numbers in 9, through streams and transactions | all refused, and times cut on request |
 | eleven kinds of body without rows, as a replacement over HTTP | all refused |
@@ -33,6 +34,8 @@ three bytes look hexadecimal once in 140 times. The limit is now five digits, wh
 
 **MySQL's `ENCLOSED BY` export had no right reading.** The refusal advised `--quoting backslash`, which stored the quotes, or `--null`, which stored doubled backslashes. `--quoting escaped` now reads it, and Spark's default too.
 Outside quotes, Spark means a backslash as text and pandas as an escape, so that is refused. The test's MySQL and Spark files were written by hand.
+
+**`--null` turned empty strings into nulls.** PostgreSQL's CSV with `NULL '\N'` writes an empty string as an empty cell, and we stored both as null. With the flag, an empty cell is now the empty string.
 
 **DuckDB's `\xAAbc`, which is three bytes, was read as PostgreSQL's two.** Without a flag, `\x` now needs lower case. A column in which every value is like `\x0012` is still read as PostgreSQL's. SQL Server's empty `0x` was read as Base64.
 

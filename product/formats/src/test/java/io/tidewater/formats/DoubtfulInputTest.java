@@ -118,6 +118,12 @@ class DoubtfulInputTest {
     }
 
     @Test
+    void whereNullsAreMarkedAnEmptyCellIsAnEmptyString() throws IOException {
+        assertThat(read(CSV, "id,note\n1,\n\n,NULL\n", NOTES, csv(null, null, "NULL"), Reading.PLAIN))
+                .isEqualTo("{\"id\":1,\"note\":\"\"}\n{\"id\":null,\"note\":null}\n");
+    }
+
+    @Test
     void aRowOfMarkedNullsIsARowAndOtherBackslashesAreText() throws IOException {
         String nulls = "{\"id\":null,\"note\":null}\n";
         assertThat(read(CSV, "id\tnote\n\\N\t\\N\n", NOTES, BACKSLASH, Reading.PLAIN))

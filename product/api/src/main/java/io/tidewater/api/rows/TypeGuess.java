@@ -23,8 +23,8 @@ public final class TypeGuess {
     private static final Pattern NOT_FINITE = Pattern.compile("NaN|nan|-?(?:Infinity|[iI]nf)");
 
     /** A column of dates takes 2024.1.2 too, but on its own that may as well be a version number. */
-    private static final Pattern SURE_DATE =
-            Pattern.compile("(?s)(?:\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d|(?!\\d{4}).{0,30}\\p{Alpha}.{0,28}[1-9]\\d{3}).*");
+    private static final Pattern SURE_DATE = Pattern.compile(
+            "(?s)(?:\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d|(?!\\d{4}).{0,30}\\p{Alpha}.{0,28}[1-9]\\d{3}).*");
 
     /** A double keeps any number of this many digits. */
     private static final int DOUBLE_DIGITS = 15;

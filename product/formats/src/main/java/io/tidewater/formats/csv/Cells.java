@@ -16,6 +16,10 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
     private final boolean spaced;
     private final boolean escaped;
     private final boolean escapedInQuotes;
+
+    /** A file that spells its nulls in some other way means the empty string by an empty value. */
+    private final boolean emptyIsText;
+
     private final char @Nullable [] nullText;
     private char[] text = new char[256];
     private int[] offsets = new int[17];
@@ -32,6 +36,7 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         this.spaced = spaced;
         this.escaped = options.quoting() == CsvOptions.Quoting.BACKSLASH;
         this.escapedInQuotes = options.quoting() == CsvOptions.Quoting.ESCAPED;
+        this.emptyIsText = escaped || options.nullText() != null;
         String mark = options.nullText() == null && options.hasEscapes() ? DATABASE_NULL : options.nullText();
         this.nullText = mark == null ? null : mark.toCharArray();
     }
@@ -179,8 +184,7 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
             throw new BadRowException("a backslash outside quotes is text to some programs and an escape to others:"
                     + " export the file with quotes around every text");
         }
-        // A database means the empty string by an empty value.
-        quoted[count] = from == to && escaped;
+        quoted[count] = from == to && emptyIsText;
         return escaped ? Backslashes.unescape(text, from, to) : to;
     }
 
