@@ -14,8 +14,10 @@ Java was run only through its tests. There were two rules to break: every input 
 | An input that is also an output, empty runs, deletes during a run, and parts that had expired or were another table's | The same |
 | Tokens with only `write` or `create`, and outputs in a namespace that the token may not write | Refused before anything was stored |
 | Sixteen steps between a read and its replacement, on three kinds of table, read live and by receipt | Late rows, deletes and swaps gave `rows_changed`. Compaction, column changes and rows outside the filter did not |
+| Retention that expired rows of an input and an output during a run | Later runs were exact |
+| A node of 0.4 beside a new one | Jobs were refused. A checked replacement was checked on the new node's tables, and refused on the old one's |
 
-Retention on an input or an output was not tried, nor a cluster with nodes of both releases.
+After the fixes below, 100 more random kills again left each of 6,261 rows once in both outputs.
 
 ## What broke
 
