@@ -103,6 +103,7 @@ class ScriptedNodes:
 
 class ThisLoop:
     patience = 0.0
+    seeds = frozenset[str]()
 
     def post(self, task: Callable[[], None]) -> None:
         task()

@@ -14,11 +14,22 @@ JOB = """
 import asyncio, contextlib, weakref
 from concurrent.futures import ThreadPoolExecutor, wait
 ROW = [dict(id=9)]
+ELSEWHERE = os.environ["TIDEWATER_URL"].replace("127.0.0.1", "localhost")
 class Job:
     def __init__(self, name):
-        self.name, self.client = name, tidewater.connect()
+        self.name, self.client, self.table = name, tidewater.connect(), TABLE
         self.stream = self.open()
-    def open(self): return self.client.stream(TABLE, self.name)
+    def open(self): return self.client.stream(self.table, self.name)
+    def on_dropped_table(self):
+        self.table = self.client.create_table(f"{TABLE}_{len(self.name)}", dict(id="int64")).name
+        self.client.gain_columns(self.table)
+        self.stream = self.open()
+        self.client.drop_table(self.table)
+        return self.stream
+    def remade(self, client):
+        assert self.on_dropped_table().append(ROW).exception().code == "no_such_table"
+        client.create_table(self.table, dict(id="int64"))
+        return client.stream(self.table, self.name)
     def fenced(self):
         self.open()
         return self.stream.append(ROW)
@@ -38,6 +49,13 @@ def catch(call, *arguments):
 def in_thread(call):
     (thread := threading.Thread(target=call)).start()
     thread.join()
+def once_ending(call):
+    while not tidewater._write._exits.is_ending(): time.sleep(0.01)
+    time.sleep(0.2)
+    call()
+def while_handling_a_bad_row(stream, call):
+    try: stream.append([dict(id="bad")])
+    except tidewater.TidewaterError: call()
 async def gathered(future): await asyncio.gather(asyncio.wrap_future(future), return_exceptions=True)
 """
 
@@ -52,9 +70,13 @@ LOST = {
     "appends in the last exit handler": "job.open(); early.append(lambda s=job.stream: catch(s.append, ROW))",
     "appends to a closed stream": "catch(job.closed().append, ROW)",
     "does so in a callback": "job.in_callback(lambda s=job.closed(): s.append(ROW))",
+    "does so in a slow callback": "job.in_callback(lambda s=job.closed(): once_ending(lambda: s.append(ROW)))",
     "has a row refused in a callback": "job.in_callback(lambda s=job.stream: s.append([dict(id='to convert')]))",
     "has one refused in a finalizer": "weakref.finalize(set(), job.stream.append, [dict(id='bad')])",
     "has one refused in an exit handler": "atexit.register(job.stream.append, [dict(id='bad')])",
+    "has values to convert after its client closed": "job.client.close(); catch(job.stream.append, [dict(id='5')])",
+    "brings a column to a dropped table": "catch(job.on_dropped_table().append, [dict(id=1, new=2)])",
+    "resumes a namesake at another address": "job.remade(tidewater.connect(ELSEWHERE)).cursor",
     "only reopens": "job.lose().open()",
     "reads the old cursor": "job.lose().stream.cursor",
     "reads the cursor of another stream": "job.lose().client.stream(TABLE, 'another').cursor",
@@ -67,10 +89,13 @@ NOT_LOST = {
     "abandons": "job.lose().stream.abandon()",
     "abandons first": "job.stream.abandon(); catch(job.stream.append, ROW)",
     "abandons in the last exit handler": "early.insert(0, job.lose().stream.abandon)",
+    "abandons and closes": "job.lose().stream.abandon(); job.stream.close()",
+    "resumes in a new table": "job.remade(tidewater.connect()).cursor",
     "reads the cursor": "job.lose().open().cursor",
     "reads the offset in another client": "Job(job.lose().name).stream.next_offset",
     "resumes while the batch is under way": "later = job.open(); job.stream.append(ROW); later.cursor",
     "catches a bad row": "catch(job.stream.append, [dict(id='bad')])",
+    "has a finalizer fail meanwhile": "while_handling_a_bad_row(job.stream, lambda: weakref.finalize(set(), abs))",
     "has a callback that fails later": "job.in_callback(lambda s=job.stream: (s.append(ROW), 1 / 0))",
 }
 

@@ -82,6 +82,7 @@ class Session:
     def __init__(self, settings: Settings) -> None:
         self.process = os.getpid()
         self.settings = settings
+        self.seeds = frozenset(settings.seeds)
         self.patience = settings.connect_timeout or _PATIENCE_WITHOUT_TIMEOUT
         self.reads = OwnReads()
         self._pipelines: WeakSet[Pipeline] = WeakSet()

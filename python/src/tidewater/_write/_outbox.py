@@ -33,6 +33,8 @@ class Loop(Protocol):
     """The thread on which a pipeline lives."""
 
     patience: float
+    # The addresses that its client was given.
+    seeds: frozenset[str]
 
     def post(self, task: Callable[[], None]) -> None: ...
 
@@ -90,7 +92,7 @@ class Outbox:
         # Its batch counts as answered a moment before it is done.
         self._completing: Future[int] | None = None
         self._failure: TidewaterError | None = None
-        self._stream, self._number = (pipeline.table.id, pipeline.opened["name"]), next(_opened)
+        self._number = next(_opened)
         # The job has settled this many batches, whatever becomes of them.
         self._settled_batches = 0
         # Why rows were refused, if any were since the job last settled.
@@ -152,7 +154,14 @@ class Outbox:
 
     def attempt(self, append: Callable[[], Future[int]]) -> Future[int]:
         """This frame in an error's traceback says that rows were refused, and whose."""
-        return append()
+        try:
+            return append()
+        except TidewaterError as refusal:
+            # Rows that a node had to convert, or whose columns it had to add, fail before they are queued.
+            if refusal.code in (ErrorCode.NO_SUCH_TABLE, ErrorCode.UNAVAILABLE):
+                self._refuse(refusal._again())
+                self.raised = not self.loop.in_callback()
+            raise
 
     @classmethod
     def fail_if_refusal(cls, logged: BaseException) -> None:
@@ -276,9 +285,21 @@ class Outbox:
         """A job that asks where the stream stands, before it appends, learns what became of earlier batches."""
         if self._last().batches == 0:
             for other in Outbox.unsettled():
-                if other._stream == self._stream and other._number < self._number:
+                if self._succeeds(other):
                     other._settled_batches, other._refusal = other._last().batches, None
                     Outbox._owed.pop(other, None)
+
+    def _succeeds(self, other: "Outbox") -> bool:
+        """A table that is made again, or restored, has a new id. A namesake at other addresses may be another cluster's."""
+        mine, theirs = self._pipeline, other._pipeline
+        namesakes = self.table == other.table and self.loop.seeds == other.loop.seeds
+        same_table = namesakes or mine.table.id == theirs.table.id
+        return same_table and mine.opened["name"] == theirs.opened["name"] and other._number < self._number
+
+    @property
+    def is_given_up(self) -> bool:
+        """The job has been told of the stream's failure, and has abandoned it."""
+        return self._abandoned and self.raised
 
     def _raising(self, error: TidewaterError) -> TidewaterError:
         """Gives the error to raise. What is raised in a callback is only logged."""

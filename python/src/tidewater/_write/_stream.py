@@ -116,13 +116,14 @@ class Stream:
     def abandon(self) -> None:
         """Stops at once, and accepts the loss of the batches that were not acknowledged.
 
-        A first part of them may be stored. The process can then exit with status 0.
+        A first part of them may be stored. The process can then exit with status 0. Closing the stream afterwards does
+        not raise a failure that has been raised already, so this can be called inside a `with` block.
         """
         if self._process == os.getpid():
             self._outbox.abandon()
 
     def _close(self, patience: float | None) -> None:
-        if self._process == os.getpid():
+        if self._process == os.getpid() and not self._outbox.is_given_up:
             self._outbox.closed = True
             self._outbox.flush(patience)
 

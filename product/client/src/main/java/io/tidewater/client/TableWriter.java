@@ -77,9 +77,11 @@ public final class TableWriter implements AutoCloseable {
         writer.abandon();
     }
 
-    /** Waits for every acknowledgement, or throws. */
+    /** Waits for every acknowledgement, or throws. After {@link #abandon}, it does not repeat a failure that has been thrown. */
     @Override
     public void close() {
-        waiter.await(writer.close());
+        if (!writer.isGivenUp()) {
+            waiter.await(writer.close());
+        }
     }
 }

@@ -100,7 +100,7 @@ public final class Tidewater implements AutoCloseable {
         Duration patience = Objects.requireNonNullElse(settings.routing.connectTimeout(), Builder.CONNECT_TIMEOUT);
         writers = settings.abandonWriters
                 ? OpenWriters.abandonedAtEnd()
-                : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
+                : OpenWriters.storedAtEnd(settings.seeds, patience, transport::onOwnThread);
         var checkpoints = new Checkpoints(router, scheduler, writers);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Programs that end while they have batches under way, or that append in hooks or handlers of their own. */
 @Timeout(120)
 class ShutdownHooksTest {
-    private static final String NODE = "http://127.0.0.1:1";
+    static final String NODE = "http://127.0.0.1:1";
     static final TableDefinition TABLE =
             new TableDefinition(TableName.parse("web.clicks"), "t1", 1, List.of(Schema.parse("id long")), List.of());
     static final List<Map<String, Integer>> ROW = List.of(Map.of("id", 1));
@@ -107,7 +107,11 @@ class ShutdownHooksTest {
     }
 
     static Tidewater connect(Duration patience, Function<Call.Append, CompletableFuture<Reply>> appends) {
-        return Tidewater.builder(NODE)
+        return connect(NODE, patience, appends);
+    }
+
+    static Tidewater connect(String url, Duration patience, Function<Call.Append, CompletableFuture<Reply>> appends) {
+        return Tidewater.builder(url)
                 .connectTimeout(patience)
                 .wrapTransport(unused -> (address, calls) -> {
                     var replies = calls.stream()

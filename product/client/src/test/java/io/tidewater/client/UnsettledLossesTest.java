@@ -1,14 +1,22 @@
 package io.tidewater.client;
 
+import static io.tidewater.client.ShutdownHooksTest.NODE;
 import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.TABLE;
 import static io.tidewater.client.ShutdownHooksTest.connect;
 import static io.tidewater.client.ShutdownHooksTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.stream.StreamOptions;
+import io.tidewater.client.stream.StreamWriter;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -47,6 +55,19 @@ class UnsettledLossesTest {
         APPENDS_AGAIN_AFTER_RESUMING(false, job -> {
             job.lose().open().cursor();
             assertThat(catchThrowable(job::append)).isNotNull();
+        }),
+        BRINGS_A_COLUMN_TO_A_DROPPED_TABLE(false, job -> {
+            var dropped = new TidewaterException(ErrorCode.NO_SUCH_TABLE, "dropped");
+            assertThat(catchThrowable(() -> job.writer.async().append(List.of(Map.of("new", 1)), null, job.writer.schema(), columns -> {
+                        throw dropped;
+                    })))
+                    .hasMessage("dropped");
+        }),
+        RESUMES_A_NAMESAKE_AT_ANOTHER_ADDRESS(false, job -> job.lose().openInNewTable("http://127.0.0.1:2").cursor()),
+        RESUMES_IN_A_NEW_TABLE(true, job -> job.lose().openInNewTable(NODE).cursor()),
+        ABANDONS_AND_CLOSES(true, job -> {
+            job.lose().writer.abandon();
+            job.writer.close();
         }),
         ABANDONS(true, job -> job.lose().writer.abandon()),
         ABANDONS_FIRST(true, job -> {
@@ -106,6 +127,11 @@ class UnsettledLossesTest {
 
         TableWriter open() {
             return client.stream("web.clicks", name);
+        }
+
+        StreamWriter openInNewTable(String url) {
+            var table = new TableDefinition(TABLE.name(), "t2", 1, TABLE.schemas(), List.of());
+            return connect(url, Duration.ofSeconds(100), append -> answer).async().streams().open(table, name, StreamOptions.defaults()).join();
         }
 
         CompletableFuture<Long> append() {

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * its {@code close} and the JVM's end wait for them. Thread-safe.
  */
 public final class OpenWriters {
+    /** The addresses that the client was given. */
+    private final Set<String> seeds;
+
     private final Duration patience;
     private final BooleanSupplier onClientsThread;
     private final boolean guardsEnd;
@@ -30,21 +33,22 @@ public final class OpenWriters {
     /** The thread that would send the batches is waiting for the JVM to end. */
     private volatile boolean stranded;
 
-    private OpenWriters(Duration patience, BooleanSupplier onClientsThread, boolean guardsEnd) {
+    private OpenWriters(List<String> seeds, Duration patience, BooleanSupplier onClientsThread, boolean guardsEnd) {
+        this.seeds = Set.copyOf(seeds);
         this.patience = patience;
         this.onClientsThread = onClientsThread;
         this.guardsEnd = guardsEnd;
     }
 
     /** A wait at an end is given up once no batch has been acknowledged for {@code patience}. */
-    public static OpenWriters storedAtEnd(Duration patience, BooleanSupplier onClientsThread) {
+    public static OpenWriters storedAtEnd(List<String> seeds, Duration patience, BooleanSupplier onClientsThread) {
         ExitHook.install();
-        return new OpenWriters(patience, onClientsThread, true);
+        return new OpenWriters(seeds, patience, onClientsThread, true);
     }
 
     /** For a program that accounts for every batch itself. */
     public static OpenWriters abandonedAtEnd() {
-        return new OpenWriters(Duration.ZERO, () -> false, false);
+        return new OpenWriters(List.of(), Duration.ZERO, () -> false, false);
     }
 
     synchronized void track(StreamWriter writer, boolean isUnsettled) {
@@ -66,6 +70,10 @@ public final class OpenWriters {
 
     boolean inCallback() {
         return onClientsThread.getAsBoolean() || ExitHook.inLateStage();
+    }
+
+    boolean hasSeedsOf(OpenWriters other) {
+        return seeds.equals(other.seeds);
     }
 
     Duration patience() {

@@ -151,12 +151,16 @@ public final class StreamWriter {
             }
         }
         for (StreamWriter other : writers.unsettledInAnyClient()) {
-            if (other.number < number
-                    && other.name.equals(name)
-                    && other.table.id().equals(table.id())) {
+            if (other.number < number && other.name.equals(name) && writesTableOf(other)) {
                 other.settleBatchesSoFar();
             }
         }
+    }
+
+    /** A table that is made again, or restored, has a new id. A namesake at other addresses may be another cluster's. */
+    private boolean writesTableOf(StreamWriter other) {
+        return other.table.id().equals(table.id())
+                || (other.table.name().equals(table.name()) && writers.hasSeedsOf(other.writers));
     }
 
     public CompletableFuture<Long> append(RowBatch batch) {
@@ -210,7 +214,7 @@ public final class StreamWriter {
         checkRoom();
         var source = new RowSource(rows);
         var named = new NamedRows(
-                source.upcoming(), first, table.rounding().cuttingNanoseconds(options.cutsNanoseconds()), bring);
+                source.upcoming(), first, table.rounding().cuttingNanoseconds(options.cutsNanoseconds()), columns -> bringOrLose(bring, columns));
         long index = 0;
         while (source.hasNext()) {
             Optional<BadRowException> bad = named.add(source.next());
@@ -220,6 +224,18 @@ public final class StreamWriter {
             index++;
         }
         return enqueue(named.builder().build(), newCursor);
+    }
+
+    /** If the table is gone or the client is closed, the rows are lost before they are queued. */
+    private Schema bringOrLose(UnaryOperator<Schema> bring, Schema columns) {
+        try {
+            return bring.apply(columns);
+        } catch (TidewaterException refusal) {
+            if (refusal.code() == ErrorCode.NO_SUCH_TABLE || refusal.code() == ErrorCode.UNAVAILABLE) {
+                noteRefused(refusal);
+            }
+            throw refusal;
+        }
     }
 
     /**
@@ -277,6 +293,11 @@ public final class StreamWriter {
 
     synchronized CompletableFuture<Long> newestOwedBatch() {
         return newestOwed;
+    }
+
+    /** Whether the program has been told of this writer's failure, and has abandoned it. */
+    public synchronized boolean isGivenUp() {
+        return settledBatches == Long.MAX_VALUE && lossThrown;
     }
 
     /** Refuses further appends, and flushes. */
@@ -405,13 +426,17 @@ public final class StreamWriter {
         // A JVM that is ending cuts its threads off anyway, so one that meets a writer which a hook has closed loses
         // nothing more.
         if (failure != null || writers.inCallback() || !writers.isTooLateToQueue()) {
-            lossThrown = !writers.inCallback();
-            lossCause = end;
-            offeredBatches++;
-            track();
-            failJvmIfEnding();
+            noteRefused(end);
         }
         throw new TidewaterException(end.code(), String.valueOf(end.getMessage()), end);
+    }
+
+    private synchronized void noteRefused(TidewaterException cause) {
+        lossThrown = !writers.inCallback();
+        lossCause = cause;
+        offeredBatches++;
+        track();
+        failJvmIfEnding();
     }
 
     /** The client's hook may have looked already, so it would miss this loss. */
