@@ -18,7 +18,7 @@ import java.util.Arrays;
  * machine, every file looks {@link State#UNTOUCHED}. Not thread-safe.
  */
 final class FileWrites implements AutoCloseable {
-    /** What has happened to the file since it was put under its name, or since the watch began. */
+    /** What has happened to the file since it got its name, or since the watch began. */
     enum State {
         UNTOUCHED,
         /** A program has written to it and has not closed it. */
@@ -30,8 +30,14 @@ final class FileWrites implements AutoCloseable {
     private static final int NONBLOCK_AND_CLOEXEC = 0x800 | 0x80000;
     private static final int IN_MODIFY = 0x2;
     private static final int IN_CLOSE_WRITE = 0x8;
+    private static final int IN_MOVED_TO = 0x80;
+    private static final int IN_CREATE = 0x100;
+    private static final int IN_Q_OVERFLOW = 0x4000;
+    private static final int IN_EXCL_UNLINK = 0x4000000;
+    private static final int WRITES = IN_MODIFY | IN_CLOSE_WRITE;
+    private static final int NEW_FILES = IN_MOVED_TO | IN_CREATE;
 
-    /** An event is four ints, of which the first two are its watch and its kind. A file's events carry no name. */
+    /** An event is its watch, its kind, a cookie and a length, as ints. In a folder, a name of that length follows. */
     private static final int EVENT_BYTES = 16;
 
     private final Path file;
@@ -39,46 +45,74 @@ final class FileWrites implements AutoCloseable {
     /** Negative if the system has no inotify, or none to spare. */
     private final int queue;
 
-    private int watch = -1;
-    private State state = State.UNTOUCHED;
+    /** It follows links and mounts, but begins only once the file has been seen. */
+    private final Watch ofFile = new Watch();
+
+    /** It also sees the first writes to a new file of that name. */
+    private final Watch ofFolder = new Watch();
 
     FileWrites(Path file) {
-        this.file = file;
+        this.file = file.toAbsolutePath();
         queue = CLibrary.has("inotify_init1") ? call("inotify_init1", NONBLOCK_AND_CLOEXEC) : -1;
         var _ = state();
     }
 
     State state() {
         if (queue < 0) {
-            return state;
+            return State.UNTOUCHED;
         }
         try (Arena arena = Arena.ofConfined()) {
-            // The number of the watch changes when the name has passed to another file.
-            int current =
-                    call("inotify_add_watch", queue, arena.allocateFrom(file.toString()), IN_MODIFY | IN_CLOSE_WRITE);
-            if (current != watch) {
-                var _ = call("inotify_rm_watch", queue, watch);
-                watch = current;
-                state = State.UNTOUCHED;
-            }
+            ofFile.renew(arena.allocateFrom(file.toString()), WRITES);
+            ofFolder.renew(arena.allocateFrom(String.valueOf(file.getParent())), WRITES | NEW_FILES | IN_EXCL_UNLINK);
             MemorySegment events = arena.allocate(256 * EVENT_BYTES, EVENT_BYTES);
             int length;
             while ((length = call("read", queue, events, events.byteSize())) > 0) {
-                for (int at = 0; at < length; at += EVENT_BYTES) {
-                    if (events.get(JAVA_INT, at) == watch) {
-                        follow(events.get(JAVA_INT, at + Integer.BYTES));
-                    }
+                for (int at = 0; at < length; at += EVENT_BYTES + events.get(JAVA_INT, at + 3 * Integer.BYTES)) {
+                    follow(events.asSlice(at));
                 }
             }
         }
-        return state;
+        return ofFile.state == State.BEING_WRITTEN || ofFolder.state == State.UNTOUCHED ? ofFile.state : ofFolder.state;
     }
 
-    private void follow(int event) {
-        if ((event & IN_MODIFY) != 0) {
-            state = State.BEING_WRITTEN;
-        } else if ((event & IN_CLOSE_WRITE) != 0 && state == State.BEING_WRITTEN) {
-            state = State.OVERWRITTEN;
+    private void follow(MemorySegment event) {
+        int watch = event.getAtIndex(JAVA_INT, 0);
+        int kind = event.getAtIndex(JAVA_INT, 1);
+        boolean hasName = event.getAtIndex(JAVA_INT, 3) > 0;
+        if ((kind & IN_Q_OVERFLOW) != 0) {
+            // Events were dropped, and waiting for a close that was among them would hold up a revocation for ever.
+            ofFile.state = State.OVERWRITTEN;
+            ofFolder.state = State.OVERWRITTEN;
+        } else if (watch == ofFile.number) {
+            ofFile.follow(kind);
+        } else if (watch == ofFolder.number && hasName && event.getString(EVENT_BYTES).equals(String.valueOf(file.getFileName()))) {
+            ofFolder.follow(kind);
+        }
+    }
+
+    /** One inotify watch, and what its events have shown of the file. */
+    private final class Watch {
+        private int number = -1;
+        private State state = State.UNTOUCHED;
+
+        /** The number changes when the path has passed to another file or folder. */
+        void renew(MemorySegment path, int kinds) {
+            int current = call("inotify_add_watch", queue, path, kinds);
+            if (current != number) {
+                var _ = call("inotify_rm_watch", queue, number);
+                number = current;
+                state = State.UNTOUCHED;
+            }
+        }
+
+        void follow(int kind) {
+            if ((kind & NEW_FILES) != 0) {
+                state = State.UNTOUCHED;
+            } else if ((kind & IN_MODIFY) != 0) {
+                state = State.BEING_WRITTEN;
+            } else if ((kind & IN_CLOSE_WRITE) != 0 && state == State.BEING_WRITTEN) {
+                state = State.OVERWRITTEN;
+            }
         }
     }
 
