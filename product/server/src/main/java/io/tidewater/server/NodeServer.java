@@ -255,7 +255,8 @@ public final class NodeServer implements AutoCloseable {
         endpoints.add(scans.endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
-        endpoints.add(new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING), store).endpoint());
+        var posts = new RowsApi(client, threads.bulk(), memory.pool(MemoryUse.DECODING), store);
+        endpoints.add(posts.endpoint());
         endpoints.add(new DeleteApi(client, scans::count).endpoint());
         endpoints.addAll(new JobsApi(client).endpoints());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
@@ -282,7 +283,8 @@ public final class NodeServer implements AutoCloseable {
                 endpoints,
                 exposure.gate(address)
                         .onlyForRun(node.run(), () -> node.routes().current().runs()),
-                budget));
+                budget,
+                posts.dates()::arrival));
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);

@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.http.Connections;
@@ -14,10 +15,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's port with no node behind it, and the sockets that a test has opened to it. */
 final class BarePort implements AutoCloseable {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    /** It also serves as the clock by which requests are dated. */
+    final AtomicLong headsRead = new AtomicLong();
 
     private final HttpListener listener;
     private final List<Socket> sockets = new ArrayList<>();
@@ -28,7 +33,7 @@ final class BarePort implements AutoCloseable {
 
     BarePort(int loops, Connections connections, Gate gate, Endpoint... endpoints) {
         listener = new HttpListener(new InetSocketAddress(LOOPBACK, 0), null, loops, connections);
-        listener.serve(new Dispatch(List.of(endpoints), gate, new Budget(1 << 20, 100)));
+        listener.serve(new Dispatch(List.of(endpoints), gate, new Budget(1 << 20, 100), () -> new PostDates.Moment(headsRead.incrementAndGet(), null)));
     }
 
     Socket connect() throws IOException {

@@ -77,11 +77,6 @@ public final class Poster {
         this.recent = recent;
     }
 
-    /** Call it as soon as a post is read. Only this node can repeat one without a key, so its time in a socket does not count. */
-    public PostDates.Moment arrivalOf(@Nullable String key) {
-        return key == null ? dates.now() : dates.arrival();
-    }
-
     /** Gives the number of rows once they are durable, now or by an earlier post with this key. */
     public CompletableFuture<Long> post(
             Caller caller, TableName table, @Nullable String key, PostDates.Moment arrival, Body body) {
@@ -94,7 +89,7 @@ public final class Poster {
 
     /** The same for a post that has just been read. */
     public CompletableFuture<Long> post(Caller caller, TableName table, @Nullable String key, Body body) {
-        return post(caller, table, key, arrivalOf(key), body);
+        return post(caller, table, key, key == null ? dates.now() : dates.arrival(), body);
     }
 
     private CompletableFuture<Long> send(Post post, TableDefinition table) {

@@ -3,6 +3,7 @@ package io.tidewater.server.http;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Grant;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The way in for every request: find its endpoint, admit its sender, read its body, and hand it over. */
 public final class Dispatch {
@@ -39,14 +42,29 @@ public final class Dispatch {
     private final List<Template> templates;
     private final Gate gate;
     private final Budget budget;
+    private final Supplier<PostDates.@Nullable Moment> arrivals;
 
-    /** The first endpoint that matches is taken, so the busiest one goes first. */
+    /** For a port that takes no posts, and so need not date its requests. */
     public Dispatch(List<Endpoint> endpoints, Gate gate, Budget budget) {
+        this(endpoints, gate, budget, () -> null);
+    }
+
+    /**
+     * The first endpoint that matches is taken, so the busiest one goes first.
+     *
+     * @param arrivals see {@link PostDates#arrival}
+     */
+    public Dispatch(List<Endpoint> endpoints, Gate gate, Budget budget, Supplier<PostDates.@Nullable Moment> arrivals) {
+        this.arrivals = arrivals;
         this.templates = endpoints.stream()
                 .map(endpoint -> new Template(endpoint, endpoint.segments()))
                 .toList();
         this.gate = gate;
         this.budget = budget;
+    }
+
+    PostDates.@Nullable Moment arrival() {
+        return arrivals.get();
     }
 
     long callsUnderWay() {

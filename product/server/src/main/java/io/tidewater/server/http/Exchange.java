@@ -10,6 +10,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Grant;
 import io.vertx.core.Context;
@@ -61,6 +62,7 @@ public final class Exchange implements Requester {
     private final Function<Reply.Failure, Answer> refusal;
     private final Budget.Share share;
     private final Connections.OfLoop connections;
+    private final PostDates.@Nullable Moment arrival;
     private final Context context = Vertx.currentContext();
     private final Thread loopThread = Thread.currentThread();
 
@@ -87,6 +89,7 @@ public final class Exchange implements Requester {
         this.parameters = new Parameters(pathValues, request.uri());
         this.refusal = refusal;
         this.connections = connections;
+        this.arrival = RequestDates.take(request.connection());
         this.share = budget.shareOf(this);
     }
 
@@ -97,6 +100,15 @@ public final class Exchange implements Requester {
 
     public Parameters parameters() {
         return parameters;
+    }
+
+    /** The earliest moment at which the request can have begun to arrive. It fails as one to repeat if that is not known. */
+    public PostDates.Moment arrival() {
+        if (arrival == null) {
+            throw new TidewaterException(
+                    ErrorCode.COMMIT_FORGOTTEN, "the request was held up while the node started: send it again");
+        }
+        return arrival;
     }
 
     public String method() {
@@ -356,7 +368,14 @@ public final class Exchange implements Requester {
         if (!request.isEnded()) {
             closeUnlessBodyEnds(response);
         }
-        return response.setStatusCode(answer.status()).end(Buffer.buffer(answer.body()));
+        response.setStatusCode(answer.status());
+        if (failure != null && failure.code() == ErrorCode.COMMIT_FORGOTTEN && RequestDates.isPipelined(request.connection())) {
+            // Every later request of this connection would get the same old date.
+            return response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+                    .end(Buffer.buffer(answer.body()))
+                    .onComplete(_ -> request.connection().close());
+        }
+        return response.end(Buffer.buffer(answer.body()));
     }
 
     private void closeUnlessBodyEnds(HttpServerResponse response) {

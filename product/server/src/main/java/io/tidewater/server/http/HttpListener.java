@@ -6,6 +6,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.PostDates;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -225,6 +226,11 @@ public final class HttpListener implements AutoCloseable {
         return ready == null ? 0 : ready.callsUnderWay();
     }
 
+    private PostDates.@Nullable Moment arrival() {
+        Dispatch ready = dispatch;
+        return ready == null ? null : ready.arrival();
+    }
+
     private void equip(Channel accepted) {
         if (encryption != null) {
             accepted.pipeline().addFirst(encryption.newHandler());
@@ -242,6 +248,7 @@ public final class HttpListener implements AutoCloseable {
                 .exceptionHandler(SocketFailures::log)
                 .connectionHandler(connection -> {
                     connections.opened(connection);
+                    RequestDates.keepFor(connection, this::arrival);
                     connection.exceptionHandler(SocketFailures::log);
                 });
         servers.add(server);
@@ -256,6 +263,8 @@ public final class HttpListener implements AutoCloseable {
             ready.accept(request, connections);
             return;
         }
+        // A sender that tries again on this connection has not pipelined.
+        var _ = RequestDates.take(request.connection());
         Answer refusal = whileStarting.entrySet().stream()
                 .filter(form -> String.valueOf(request.path()).startsWith(form.getKey()))
                 .findFirst()

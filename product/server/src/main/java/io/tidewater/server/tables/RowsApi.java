@@ -42,6 +42,7 @@ public final class RowsApi {
     private final Executor bulk;
     private final DecodingMemory memory;
     private final Map<TableName, TableDefinition> recent;
+    private final PostDates dates;
     private final Poster poster;
 
     /** {@code bulk} decodes bodies, in up to half of the memory that passes decode in. */
@@ -58,7 +59,13 @@ public final class RowsApi {
                 .executor(Runnable::run)
                 .build()
                 .asMap();
-        this.poster = new Poster(client.drawId(), recent, new PostDates(client.scheduler(), () -> latestTimeOf(store)));
+        this.dates = new PostDates(client.scheduler(), () -> latestTimeOf(store));
+        this.poster = new Poster(client.drawId(), recent, dates);
+    }
+
+    /** The port dates each request by these, before it reads the body. */
+    public PostDates dates() {
+        return dates;
     }
 
     private static Optional<Long> latestTimeOf(ObjectStore store) {
@@ -79,7 +86,8 @@ public final class RowsApi {
         // Before the body meets a definition that another sender looked up.
         exchange.grant().require(Role.WRITE, table.namespace());
         String key = keyOf(exchange);
-        PostDates.Moment arrival = poster.arrivalOf(key);
+        // Only this node can repeat a post that has no key, so the time that it took to get here does not count.
+        PostDates.Moment arrival = key == null ? dates.now() : exchange.arrival();
         var notes = new ConcurrentSkipListSet<String>();
         PostedFormat how = PostedFormat.of(exchange, notes::add);
         byte[] bytes = bodyOf(exchange);
