@@ -290,7 +290,7 @@ class Outbox:
                     Outbox._owed.pop(other, None)
 
     def _succeeds(self, other: "Outbox") -> bool:
-        """A table that is made again, or restored, has a new id. A namesake at other addresses may be another cluster's."""
+        """A table that is made again has a new id. A namesake at other addresses may be another cluster's."""
         mine, theirs = self._pipeline, other._pipeline
         namesakes = self.table == other.table and self.loop.seeds == other.loop.seeds
         same_table = namesakes or mine.table.id == theirs.table.id

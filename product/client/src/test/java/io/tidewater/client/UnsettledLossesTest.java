@@ -58,12 +58,15 @@ class UnsettledLossesTest {
         }),
         BRINGS_A_COLUMN_TO_A_DROPPED_TABLE(false, job -> {
             var dropped = new TidewaterException(ErrorCode.NO_SUCH_TABLE, "dropped");
-            assertThat(catchThrowable(() -> job.writer.async().append(List.of(Map.of("new", 1)), null, job.writer.schema(), columns -> {
-                        throw dropped;
-                    })))
+            assertThat(catchThrowable(() -> job.writer
+                            .async()
+                            .append(List.of(Map.of("new", 1)), null, job.writer.schema(), columns -> {
+                                throw dropped;
+                            })))
                     .hasMessage("dropped");
         }),
-        RESUMES_A_NAMESAKE_AT_ANOTHER_ADDRESS(false, job -> job.lose().openInNewTable("http://127.0.0.1:2").cursor()),
+        RESUMES_A_NAMESAKE_AT_ANOTHER_ADDRESS(
+                false, job -> job.lose().openInNewTable("http://127.0.0.1:2").cursor()),
         RESUMES_IN_A_NEW_TABLE(true, job -> job.lose().openInNewTable(NODE).cursor()),
         ABANDONS_AND_CLOSES(true, job -> {
             job.lose().writer.abandon();
@@ -131,7 +134,11 @@ class UnsettledLossesTest {
 
         StreamWriter openInNewTable(String url) {
             var table = new TableDefinition(TABLE.name(), "t2", 1, TABLE.schemas(), List.of());
-            return connect(url, Duration.ofSeconds(100), append -> answer).async().streams().open(table, name, StreamOptions.defaults()).join();
+            return connect(url, Duration.ofSeconds(100), append -> answer)
+                    .async()
+                    .streams()
+                    .open(table, name, StreamOptions.defaults())
+                    .join();
         }
 
         CompletableFuture<Long> append() {

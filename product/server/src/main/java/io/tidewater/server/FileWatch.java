@@ -59,7 +59,8 @@ final class FileWatch implements AutoCloseable {
         /** A text counts once two looks in a row have found it, so that files which are replaced together are taken together. */
         void look() {
             try {
-                // In the other order, a writer could finish between the two, and half of its text would pass for the whole.
+                // In the other order, a writer could finish between the two, and half of its text would pass for the
+                // whole.
                 List<FileWrites.State> states =
                         writes.stream().map(FileWrites::state).toList();
                 List<String> texts =

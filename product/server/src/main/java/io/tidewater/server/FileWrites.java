@@ -85,7 +85,9 @@ final class FileWrites implements AutoCloseable {
             ofFolder.state = State.OVERWRITTEN;
         } else if (watch == ofFile.number) {
             ofFile.follow(kind);
-        } else if (watch == ofFolder.number && hasName && event.getString(EVENT_BYTES).equals(String.valueOf(file.getFileName()))) {
+        } else if (watch == ofFolder.number
+                && hasName
+                && event.getString(EVENT_BYTES).equals(String.valueOf(file.getFileName()))) {
             ofFolder.follow(kind);
         }
     }

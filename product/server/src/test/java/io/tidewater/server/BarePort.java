@@ -33,7 +33,11 @@ final class BarePort implements AutoCloseable {
 
     BarePort(int loops, Connections connections, Gate gate, Endpoint... endpoints) {
         listener = new HttpListener(new InetSocketAddress(LOOPBACK, 0), null, loops, connections);
-        listener.serve(new Dispatch(List.of(endpoints), gate, new Budget(1 << 20, 100), () -> new PostDates.Moment(headsRead.incrementAndGet(), null)));
+        listener.serve(new Dispatch(
+                List.of(endpoints),
+                gate,
+                new Budget(1 << 20, 100),
+                () -> new PostDates.Moment(headsRead.incrementAndGet(), null)));
     }
 
     Socket connect() throws IOException {

@@ -214,7 +214,10 @@ public final class StreamWriter {
         checkRoom();
         var source = new RowSource(rows);
         var named = new NamedRows(
-                source.upcoming(), first, table.rounding().cuttingNanoseconds(options.cutsNanoseconds()), columns -> bringOrLose(bring, columns));
+                source.upcoming(),
+                first,
+                table.rounding().cuttingNanoseconds(options.cutsNanoseconds()),
+                columns -> bringOrLose(bring, columns));
         long index = 0;
         while (source.hasNext()) {
             Optional<BadRowException> bad = named.add(source.next());

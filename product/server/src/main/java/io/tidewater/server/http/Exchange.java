@@ -369,7 +369,9 @@ public final class Exchange implements Requester {
             closeUnlessBodyEnds(response);
         }
         response.setStatusCode(answer.status());
-        if (failure != null && failure.code() == ErrorCode.COMMIT_FORGOTTEN && RequestDates.isPipelined(request.connection())) {
+        if (failure != null
+                && failure.code() == ErrorCode.COMMIT_FORGOTTEN
+                && RequestDates.isPipelined(request.connection())) {
             // Every later request of this connection would get the same old date.
             return response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
                     .end(Buffer.buffer(answer.body()))
