@@ -377,6 +377,25 @@ def test_once_skips_the_replay_of_a_named_batch_whatever_its_rows(
     assert len(client.list_transactions("web.named")) == 1
 
 
+def test_once_refuses_a_second_write_under_a_named_batchs_text(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.named_twice", "id long")
+    folder = str(tmp_path / "checkpoint")
+
+    def store(_: DataFrame, batch: int) -> None:
+        named: dict[str, Any] = {"once": f"clicks-{batch}", "batch-id": batch, "checkpoint-folder": folder}
+        for row in (0, 0, 1):
+            write(spark.range(row, row + 1), **named).save("web.named_twice")
+
+    with pytest.raises(StreamingQueryException, match=OTHER_ROWS):
+        run_new_query(spark, tmp_path, store)
+
+    # In another run of the query, the batch is a replay.
+    run_new_query(spark, tmp_path, store)
+    assert ids_of(client, "web.named_twice") == [0]
+
+
 def run_new_query(
     spark: SparkSession, folder: Path, store: Callable[[DataFrame, int], None], batches: int = 1, row: int = 0
 ) -> None:

@@ -58,8 +58,7 @@ record BatchCommit(
 
     private void commitOnce(Tidewater client, Once write, WriterCommitMessage[] messages) {
         OnceNote note = write.note();
-        long digest = Tasks.digest(messages);
-        List<String> evidence = write.evidence(digest, columns.frame(), replace);
+        Once.Evidence evidence = write.evidence(Tasks.digest(messages), columns.frame(), replace);
         // It comes first, since a table that is half restored refuses it, yet lists writes whose rows it lacks.
         var holder = new Holder(client, target.table(), note.name());
         var cursors = new HashMap<String, String>();
@@ -74,14 +73,12 @@ record BatchCommit(
         if (earlier == null) {
             holder.publish(
                     Tasks.outputs(messages),
-                    note.addedTo(holder.cursor(), evidence),
+                    note.addedTo(holder.cursor(), evidence.words()),
                     columns.checked(replace, holder.table()));
             return;
         }
         List<String> stored = OnceNote.evidenceIn(Objects.requireNonNull(cursors.get(earlier.name())));
-        boolean isRepeat =
-                evidence.stream().anyMatch(stored::contains) || stored.contains(write.digestOf(digest, replace));
-        if (!isRepeat && !write.skipsOtherRows()) {
+        if (!evidence.showsRepeatOf(stored) && !write.skipsOtherRows()) {
             throw write.refusal(target, earlier);
         }
         LOG.warn("{} already has the write \"{}\", so this one is not stored", target, write.text());

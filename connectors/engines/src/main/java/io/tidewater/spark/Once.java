@@ -1,10 +1,10 @@
 package io.tidewater.spark;
 
 import io.tidewater.engine.Target;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +23,9 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
     private static final String BATCH_ID = "batch-id";
     private static final String FOLDER = "checkpoint-folder";
     private static final String OTHER_ROWS = "other-rows";
+
+    /** Spark sets it on the thread that runs a foreachBatch function. */
+    private static final String BATCH_PROPERTY = "streaming.sql.batchId";
 
     static final List<String> OPTIONS = List.of(ONCE, BATCH_ID, FOLDER, OTHER_ROWS);
 
@@ -45,8 +48,7 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
         if (batchId == null && options.containsKey(FOLDER)) {
             throw Target.refusal("the option " + FOLDER + " needs the option " + BATCH_ID + " too");
         } else if (batchId == null) {
-            // Spark sets this on the thread that runs a foreachBatch function.
-            batchId = SparkSession.active().sparkContext().getLocalProperty("streaming.sql.batchId");
+            batchId = propertyOfThread(BATCH_PROPERTY);
         } else if (!OnceNote.of(text, batchId).isShared()) {
             throw Target.refusal("the option once must hold the number in " + BATCH_ID
                     + " apart from other digits, as in f\"clicks-{batch_id}\"");
@@ -60,29 +62,54 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
     }
 
     /**
-     * Words that each show a later write to be a repeat of this one: a digest of the rows and their columns, and one of the
-     * batch's input if the caller has named the batch.
+     * What the table keeps of a write, to compare a later one with.
+     *
+     * @param rows a digest of the rows, which is all that release 0.4 stored
+     * @param input a digest of the batch's input, if the caller has named the batch
+     * @param run tells one run of the query from the next, if the write is on the query's thread
      */
-    List<String> evidence(long rowsDigest, StructType columns, @Nullable String replace) {
-        var words = new ArrayList<String>();
-        words.add(digestOf(rowsDigest, replace) + "/"
-                + Integer.toHexString(columns.catalogString().hashCode()));
-        if (checkpointFolder != null && batchId != null) {
-            words.add(
-                    EpochOrigin.read(checkpointFolder, Long.parseLong(batchId)).input());
+    record Evidence(
+            String rows,
+            String columns,
+            @Nullable String input,
+            @Nullable String run) {
+        List<String> words() {
+            return Stream.of(rows + "/" + columns, input, run)
+                    .filter(Objects::nonNull)
+                    .toList();
         }
-        return words;
+
+        /** Spark replays a batch only in a new run. In the same run, other rows are a second write under one text. */
+        boolean showsRepeatOf(List<String> stored) {
+            boolean isReplay = input != null && stored.contains(input) && (run == null || !stored.contains(run));
+            return isReplay || stored.contains(rows + "/" + columns) || stored.contains(rows);
+        }
     }
 
-    /** The digest without the columns, which is all the evidence that release 0.4 stored. */
-    String digestOf(long rowsDigest, @Nullable String replace) {
-        return Long.toHexString(rowsDigest + Objects.hash(text, replace));
+    Evidence evidence(long rowsDigest, StructType frame, @Nullable String replace) {
+        String rows = Long.toHexString(rowsDigest + Objects.hash(text, replace));
+        String columns = Integer.toHexString(frame.catalogString().hashCode());
+        if (checkpointFolder == null || batchId == null) {
+            return new Evidence(rows, columns, null, null);
+        }
+        // A query's thread has the run's id as its job group, unless the job has set a group of its own.
+        String group = propertyOfThread("spark.jobGroup.id");
+        boolean isRun =
+                batchId.equals(propertyOfThread(BATCH_PROPERTY)) && group != null && group.matches("[0-9a-f-]{36}");
+        String input =
+                EpochOrigin.read(checkpointFolder, Long.parseLong(batchId)).input();
+        return new Evidence(rows, columns, input, isRun ? "run=" + group : null);
+    }
+
+    private static @Nullable String propertyOfThread(String name) {
+        return SparkSession.active().sparkContext().getLocalProperty(name);
     }
 
     /** The error for a write whose text the table has, when nothing shows that it is a repeat. */
     RuntimeException refusal(Target target, OnceNote earlier) {
         return Target.refusal(target + " already has the write \"" + text + "\", and these may be other rows. To store"
-                + " them too, change the text, or delete the transaction " + earlier.name() + ". To leave them out, set"
+                + " them too, give each write its own text, or delete the transaction " + earlier.name()
+                + ". To leave them out, set"
                 + " the option " + OTHER_ROWS + " to skip. In foreachBatch, set " + FOLDER + " and " + BATCH_ID
                 + " instead, so that only a replay of a batch is left out");
     }
