@@ -88,6 +88,16 @@ class Kafka:
         wait_for_start([self.processes[name]], lambda: answers(f"http://{address}/health"), name, log)
         return address
 
+    def stop_worker(self, name: str) -> None:
+        """Now and then a worker hangs while it stops its REST server, before it comes to any task. It is killed then."""
+        worker = self.processes[name]
+        worker.terminate()
+        try:
+            worker.wait(30)
+        except subprocess.TimeoutExpired:
+            worker.kill()
+            worker.wait()
+
     def ask(self, verb: str, topic: str, argument: object = None) -> Any:
         """See Topics.java."""
         client = self.processes["client"]

@@ -346,8 +346,7 @@ def test_an_upgrade_a_restore_a_gap_and_a_stray_commit_with_a_token_that_may_onl
         ask_worker(worker, "PUT", "/connectors/web/config", settings)
         wait_until(lambda: [each[1] for each in kafka.ask("offsets", "clicks", "connect-web")] == [2], "a commit")
         send(2)
-        kafka.processes["old"].terminate()
-        kafka.processes["old"].wait()
+        kafka.stop_worker("old")
         assert progress() == ""
 
         shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)

@@ -79,6 +79,37 @@ class ProgressTest extends SinkScenarios {
     }
 
     @Test
+    void aConnectorThatStartsAtTheEndSkipsNothingOfATopicThatWasMadeAgainWhileItWasAway() {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        FakeWorker first = worker(latest);
+        topic.writeIds(0, 2);
+        first.catchUp();
+        topic.makeAgain();
+        topic.writeIds(2, 5);
+
+        worker(latest).catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void aRestoreToBeforeACleanElectionReadsOnlyFromTheLastRecordThatItKept() {
+        topic.writeIds(0, 3);
+        worker().catchUp();
+        Runnable restore = node.backUp(table);
+        topic.electLeaderWith(topic.end);
+        topic.writeIds(3, 5);
+        worker().catchUp();
+        restore.run();
+
+        FakeWorker refilling = worker().catchUp();
+
+        assertThat(refilling.firstSeek).isEqualTo(2);
+        assertThat(refilling.rewinds).isEmpty();
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
     void aNewTopicIsStoredOnceThoughABrokerStillGivesTheOldId() {
         topic.writeIds(0, 2);
         FakeWorker worker = worker().catchUp();
@@ -874,6 +905,29 @@ class ProgressTest extends SinkScenarios {
         setOffset(0);
         reset();
         worker().catchUp();
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void aRecordThatWasSkippedUnderTheLastReleaseStaysOut() {
+        topic.writeIds(0, 6);
+        storeAsTheLastRelease(table, 2, "2@0");
+        commitAsTheLastRelease(4, "0;CHOSEN;4;4;0;id");
+
+        worker().catchUp();
+
+        assertThat(ids(table)).containsExactly(0L, 1L, 4L, 5L);
+    }
+
+    /** The commit says only that such tables had no record from offset 4 on. */
+    @Test
+    void aTableThatTheLastReleasesCommitHadNoRoomForIsReadAgainFromItsCursor() {
+        topic.writeIds(0, 5);
+        storeAsTheLastRelease(table, 2, "2@0");
+        commitAsTheLastRelease(4, "4;CHOSEN;0;0;0;id");
+
+        worker().catchUp();
+
         assertThat(ids(table)).isEqualTo(upTo(5));
     }
 
