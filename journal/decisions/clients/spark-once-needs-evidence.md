@@ -21,5 +21,6 @@ two queries that collect their rows, two writes under one text, and a rerun with
 | Share a transaction among all texts that end in a number | Parallel jobs with `part-1` and `part-2` would fence each other |
 
 One look at the thread remains: Spark's property for the batch's id says whether a text shares a transaction. It never decides a skip, since the search covers every place where a text can be.
+A [later test](../testing/trying-kafka-and-spark.md) added a second, at the run of the query, which can only refuse a write.
 
 **Cost.** Release 0.4 kept no digest for a plain job's text, so that rerun fails until it sets `other-rows`. Its digest of a query's last batch is still accepted.
