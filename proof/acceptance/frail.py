@@ -76,6 +76,7 @@ class StoreProxy(ThreadingHTTPServer):
         self.store_port = store_port
         self.mischief: Mischief = behave
         self._connections: set[Any] = set()
+        self.relaying: set[_Relay] = set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def get_request(self) -> tuple[socket.socket, Any]:
@@ -95,6 +96,11 @@ class StoreProxy(ThreadingHTTPServer):
         refusal = mischief(request)
         self._connections.add(connection)
         return refusal
+
+    def finish_relaying(self) -> None:
+        """Waits for the requests that are under way, which may change the store after their sender has been paused."""
+        under_way = self.relaying.copy()
+        wait_until(lambda: under_way.isdisjoint(self.relaying.copy()), "the store to answer what it was sent")
 
     def has_served_the_dead(self) -> bool:
         """A connection whose sender has ended is readable until its last request is answered, and it is closed here."""
@@ -127,8 +133,12 @@ class _Relay(BaseHTTPRequestHandler):
         request = StoreRequest(self.command, self.path, headers, self.rfile.read(length))
         if len(request.body) < length:
             raise ConnectionResetError
-        refusal = self.server.refusal_of(request, self.connection)
-        status, headers, body = (refusal, {}, b"") if refusal else self.server.ask_store(request)
+        self.server.relaying.add(self)
+        try:
+            refusal = self.server.refusal_of(request, self.connection)
+            status, headers, body = (refusal, {}, b"") if refusal else self.server.ask_store(request)
+        finally:
+            self.server.relaying.discard(self)
         self.send_response_only(status)
         headers.pop("transfer-encoding", None)
         for key, value in {"content-length": str(len(body)), **headers}.items():

@@ -394,6 +394,7 @@ def test_a_snapshot_from_before_a_loss_hides_nothing_however_far_its_log_had_com
 def pause(cluster: FrailCluster) -> None:
     cluster.proxy.mischief = lambda _: 503  # For what the nodes had sent by then.
     signal_nodes(cluster, signal.SIGSTOP)
+    cluster.proxy.finish_relaying()
 
 
 def accept_under_paused_nodes(cluster: FrailCluster, backup: dict[str, bytes]) -> None:
