@@ -22,6 +22,7 @@ Packs are still looked for at once, since tables share them.
 
 **What it gives up.** A file that is deleted from one idle table, under nodes that keep their disks, is now found by its reader, by `verify`, or after up to an hour for each newer table in the shard.
 It used to be found at the next change of owner, and never without one. An owner that lasts less than an hour reads no table.
+That went too far for an operator who asks about the table, and [was mended](status-missed-a-lost-file.md).
 
 **Tests.** `ScrubberTest` has the former expected failure, the slow schedule and a torn copy. The two torn-copy tests of `test_restore.py` now open their copy with empty disks, as a copy is opened.
 With the old disks they would wait 36 s for the slow schedule.

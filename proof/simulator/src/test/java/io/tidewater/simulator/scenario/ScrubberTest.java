@@ -27,10 +27,12 @@ class ScrubberTest {
         lost.forEach(story.cluster.store().direct()::put);
     }
 
+    /** The check of a toy table lists its folder, as the orphan sweep does, and then fetches only a file that the listing lacks. */
     @Test
     void anIdleTableIsNotReadWhenItsShardChangesOwner() {
         story.write(1);
         story.checkpoint();
+        loseMetadataOf(writeTables(1).getLast());
         var reads = story.hold(Story.reading(TableFolders.ALL));
 
         story.restartOwner();
@@ -63,6 +65,58 @@ class ScrubberTest {
         story.cluster.store().direct().put(newest, lost.get(newest));
         story.pass(2);
         assertThat(isReportedMissing(oldest)).isTrue();
+    }
+
+    @Test
+    void aTableThatIsWrittenAtOnceDoesNotHideThatTheStoreMayBeACopy() {
+        List<TableName> tables = writeTables(15);
+        String key = loseMetadataOf(tables.get(13));
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().forEach(Machine::start);
+        story.await(story.client.open(tables.getLast(), "late").thenCompose(writer -> writer.append(1)));
+        story.restartOwner();
+
+        story.pass(20);
+
+        assertThat(isReportedMissing(key)).isTrue();
+    }
+
+    @Test
+    void theFirstLookAtATableUnderANewOwnerNamesItsMissingFile() {
+        TableName table = writeTables(1).getLast();
+        String key = loseMetadataOf(table);
+        story.restartOwner();
+
+        assertThat(String.valueOf(inspect(table).progress())).contains(key + " is missing");
+
+        putBack();
+        assertThat(inspect(table).progress()).isNull();
+    }
+
+    @Test
+    void aSoundTableIsReadOnceHoweverOftenItIsLookedAt() {
+        TableName table = writeTables(1).getLast();
+        story.restartOwner();
+        inspect(table);
+        var reads = story.hold(request -> request.key().startsWith(TableFolders.ALL));
+
+        inspect(table);
+
+        assertThat(reads.hits()).isZero();
+    }
+
+    @Test
+    void aLookAtATableIsAnsweredThoughItsFilesAreSlowToRead() {
+        TableName table = writeTables(1).getLast();
+        story.restartOwner();
+        var reads = story.hold(request -> request.key().startsWith(TableFolders.ALL));
+
+        assertThat(inspect(table).progress()).isNull();
+        assertThat(reads.hits()).isPositive();
+    }
+
+    private Reply.TabletView inspect(TableName table) {
+        return story.await(story.client.router().ask(new Call.ReadTablet(table, null, 0, false)));
     }
 
     private List<TableName> writeTables(int count) {

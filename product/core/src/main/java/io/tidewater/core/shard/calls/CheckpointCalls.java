@@ -143,8 +143,12 @@ public final class CheckpointCalls {
                 });
     }
 
+    /** A caller that wants no rows is asking after the table's health, so its files are checked first. A scan meets a missing file by itself. */
     public CompletableFuture<Reply> read(Call.ReadTablet call) {
-        return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
+        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
+        Tablet known = context.state().find(ref);
+        CompletableFuture<Void> checked = known == null || call.withRows() ? Futures.done() : scrubber.readAhead(known);
+        return checked.thenCompose(_ -> lookup.confirmed(ref))
                 .thenApply(tablet -> views.tablet(
                         tablet,
                         call.withRows(),

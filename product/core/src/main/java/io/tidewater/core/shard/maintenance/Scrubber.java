@@ -11,11 +11,13 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * The usual cause is a copy of the bucket that was made while nodes ran. It replays like a sound one, and lacks the newest files.
  *
  * <p>A new owner looks for the packs at once, since tables share them and they are few. A table takes about a dozen requests, and a
- * shard may have thousands, so tables are read on a slow schedule, the last written first. Once anything is found missing, the rest are
- * read without delay. Runs on the loop.
+ * shard may have thousands, so tables are read on a slow schedule, the last written first. A table that an operator asks about is read
+ * ahead of its turn. Once anything is found missing, the rest are read without delay. Runs on the loop.
  */
 public final class Scrubber {
     /** On S3 that is about 200 reads a second, which nothing else notices. */
@@ -42,6 +44,9 @@ public final class Scrubber {
     /** The pace within a round. Base tables take some work to read. */
     private static final int TABLES_PER_SWEEP_INTERVAL = 200;
 
+    /** How long an operator's question waits for a table to be read. `tidewater status` takes 5 s of silence for a fault. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
     private record Need(Tablet tablet, String key) {
         boolean stands() {
             return ReferencedObjects.packsOf(tablet).anyMatch(key::equals);
@@ -54,10 +59,12 @@ public final class Scrubber {
     private final Queue<Need> unseen = new ArrayDeque<>();
     private final Map<Need, String> missing = new LinkedHashMap<>();
     private final BaseFiles baseFiles;
-    private final Queue<Tablet> unread = new ArrayDeque<>();
+    private final SequencedSet<Tablet> unread = new LinkedHashSet<>();
     private final Map<Tablet, String> missingInBase = new LinkedHashMap<>();
     private int looking;
     private long rounds;
+    private boolean inRounds;
+    private boolean mayBeCopied;
 
     public Scrubber(ShardContext context) {
         this.context = context;
@@ -70,8 +77,34 @@ public final class Scrubber {
                 .filter(Tablet::isHome)
                 .sorted(Comparator.comparingLong(Scrubber::lastWriteMillisOf).reversed())
                 .forEach(unread::add);
+        // Go by the table that has been idle longest, since writers may have resumed on a copy before this takeover.
+        mayBeCopied = context.lossGuard()
+                .mayBeCopied(unread.stream()
+                        .map(Tablet::lastWriteMillis)
+                        .filter(Objects::nonNull)
+                        .min(Comparator.naturalOrder())
+                        .orElse(0L));
         lookOn();
         readSoon();
+    }
+
+    /**
+     * Reads the table now if it is still waiting for its turn, so a sound table is read once under each owner however often it is asked
+     * about. Completes when the result is known, or after a short wait.
+     */
+    public CompletableFuture<Void> readAhead(Tablet tablet) {
+        if (!unread.remove(tablet)) {
+            return Futures.done();
+        }
+        CompletableFuture<Void> answer = Futures.pending();
+        context.env().loop().schedule(LONGEST_WAIT, () -> answer.complete(null));
+        read(tablet).thenRun(() -> {
+            if (!inRounds) {
+                readSoon();
+            }
+            answer.complete(null);
+        });
+        return answer;
     }
 
     private static long lastWriteMillisOf(Tablet home) {
@@ -107,7 +140,8 @@ public final class Scrubber {
 
     /** Starts the next round after an interval. A table that must be read again goes to the end of the queue. */
     private void readSoon() {
-        if (!unread.isEmpty()) {
+        inRounds = !unread.isEmpty();
+        if (inRounds) {
             context.chores().after(context.settings().sweepInterval(), () -> readNext(tablesInRound(++rounds)));
         }
     }
@@ -116,19 +150,19 @@ public final class Scrubber {
         if (problem().isPresent()) {
             return unread.size();
         }
-        if (round == 1 && context.lossGuard().mayBeCopied(lastWriteMillisOf(unread.element()))) {
-            return Math.min(SAMPLE_OF_A_COPY, unread.size());
+        if (round == 1 && mayBeCopied) {
+            return SAMPLE_OF_A_COPY;
         }
         return round % SWEEP_INTERVALS_PER_TABLE == 0 ? 1 : 0;
     }
 
     private void readNext(int left) {
-        if (left == 0) {
+        if (left == 0 || unread.isEmpty()) {
             readSoon();
             return;
         }
         Duration pause = context.settings().sweepInterval().dividedBy(TABLES_PER_SWEEP_INTERVAL);
-        read(unread.remove()).thenRun(() -> context.chores().after(pause, () -> readNext(left - 1)));
+        read(unread.removeFirst()).thenRun(() -> context.chores().after(pause, () -> readNext(left - 1)));
     }
 
     /** A file is rightly deleted once a later version has replaced it, so a lack counts only in the current one. */
