@@ -187,14 +187,19 @@ final class TableRestore {
                             .definition();
         }
         TableRules rules = model.rules();
-        table = change(table, new DefinitionChange.SortBy(rules.sorting().textIn(model.schema())));
-        table = change(table, new DefinitionChange.AllowReplace(rules.writersMayReplace()));
-        table = change(table, new DefinitionChange.GainColumns(rules.gainsColumns()));
+        table = setRule(table, new DefinitionChange.SortBy(rules.sorting().textIn(model.schema())));
+        table = setRule(table, new DefinitionChange.AllowReplace(rules.writersMayReplace()));
+        table = setRule(table, new DefinitionChange.GainColumns(rules.gainsColumns()));
         if (!table.schemas().equals(model.schemas())) {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "someone has changed the columns of " + target + " during its restore");
         }
         return table;
+    }
+
+    /** Leaves out a rule that the table has already, since a node stores a version even to confirm one. */
+    private TableDefinition setRule(TableDefinition table, DefinitionChange rule) {
+        return rule.applyTo(table, table.schemaId()).equals(table) ? table : change(table, rule);
     }
 
     private TableDefinition change(TableDefinition table, DefinitionChange change) {
