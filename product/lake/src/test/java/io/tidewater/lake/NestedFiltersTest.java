@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,24 @@ class NestedFiltersTest {
         assertThat(table.rows("user.id = 7")).isEmpty();
 
         assertThat(table.store.reads).noneMatch(read -> read.toString().contains(".parquet"));
+    }
+
+    @Test
+    void theOtherFieldsOfAStructAreNotFetched() {
+        table = new TestTable("n int, user struct<photo: binary, id: long>");
+        var random = new Random(1);
+        table.append(Rows.of(table.schema(), 2000, i -> {
+            byte[] photo = new byte[1000];
+            random.nextBytes(photo);
+            return List.of(i, List.of(photo, 2L * i));
+        }));
+        table.store.forgetReads();
+
+        assertThat(Rows.asText(table.scan(table.schema().select(List.of("n")), "user.id = 8")))
+                .hasSize(1);
+        assertThat(table.delete("user.id = 7")).isZero();
+
+        assertThat(table.store.bytesRead).isLessThan(500_000);
     }
 
     @Test

@@ -45,9 +45,7 @@ public final class BlankColumns {
             if (stored instanceof StoredField.Group group && field.type() instanceof Type.Struct) {
                 List<StoredField> children = upTo(group.children(), highestId);
                 if (!children.isEmpty()) {
-                    var type = new Type.Struct(
-                            children.stream().map(StoredField::field).toList());
-                    kept.add(new StoredField.Group(field.withType(type), group.levels(), children));
+                    kept.add(group.structOf(children));
                 }
             } else {
                 kept.add(stored);

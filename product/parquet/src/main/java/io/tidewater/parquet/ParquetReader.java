@@ -150,6 +150,15 @@ public final class ParquetReader {
         return rowGroups(selected, new Schema(fieldsOf(selected)));
     }
 
+    /**
+     * Like {@link #rowGroups}, but a struct's unwanted fields are neither fetched nor decoded. Do not copy such a group into
+     * another file, since its schema no longer shows whether it holds dropped fields.
+     */
+    public Iterator<RowGroupReader> prunedRowGroups(Schema wanted) {
+        List<StoredField> selected = StoredField.pruned(filled, wanted.fields());
+        return rowGroups(selected, new Schema(fieldsOf(selected)));
+    }
+
     /** The batches of all the {@link #rowGroups}, given the file's bytes from its start. */
     public Iterator<RowBatch> batches(Schema wanted, byte[] file) {
         return Iterators.flatMap(

@@ -302,7 +302,7 @@ public final class TableScan {
         private Iterator<Placed<Group>> groupsOf(
                 OpenFile file, long start, @Nullable BitSet newRows, boolean mayHandOver) {
             var at = new AtomicLong();
-            return Iterators.flatMap(file.parseFooter().rowGroups(needed), group -> {
+            return Iterators.flatMap(file.parseFooter().prunedRowGroups(needed), group -> {
                 long first = at.getAndAdd(group.rowCount());
                 BitSet own = newRows == null ? null : newRows.get((int) first, at.intValue());
                 boolean whollyNew = own == null || own.cardinality() == group.rowCount();
