@@ -95,6 +95,38 @@ class CheckpointTest {
         assertThat(checkpoint.state()).isNotEqualTo(CompletableFuture.State.SUCCESS);
     }
 
+    @ParameterizedTest
+    @MethodSource("falseReplies")
+    void sealsAnswerWithoutPositiveProofIsNoSuccess(Function<Receipt, List<Reply>> forgery) {
+        Receipt forgedReceipt = forgery.apply(story.await(story.client.checkpoint(ORDERS))).stream()
+                .flatMap(reply -> Stream.ofNullable(reply instanceof Reply.Progress done ? done.receipt() : null))
+                .findAny()
+                .orElse(null);
+        writeTenRows();
+        story.hold(uploading(ToyLake.DATA_SUFFIX));
+        var forged = story.cluster
+                .network()
+                .forge(
+                        request -> request.has(Call.Seal.class) && request.sender().equals(story.client.host()),
+                        replies -> replies.stream()
+                                .map(reply -> reply instanceof Reply.Sealed seal
+                                        ? new Reply.Sealed(
+                                                seal.tableId(),
+                                                seal.tablets(),
+                                                seal.generation(),
+                                                forgedReceipt,
+                                                seal.origin(),
+                                                seal.generations())
+                                        : reply)
+                                .toList());
+
+        var checkpoint = story.client.checkpoint(ORDERS);
+        story.pass(30);
+
+        assertThat(forged.hits()).isPositive();
+        assertThat(checkpoint.state()).isNotEqualTo(CompletableFuture.State.SUCCESS);
+    }
+
     @Test
     void checkpointEndsAndSealsOnceWhileWritesNeverPause() {
         Client.Writer writer = story.open("firehose");
