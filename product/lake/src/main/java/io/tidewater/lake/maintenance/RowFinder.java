@@ -78,7 +78,8 @@ final class RowFinder {
 
     CompletableFuture<BitSet> rowsIn(OpenFile file) {
         return Futures.done()
-                .thenComposeAsync(_ -> addRows(file, file.parseFooter().prunedRowGroups(columns), 0, new BitSet()), executor);
+                .thenComposeAsync(
+                        _ -> addRows(file, file.parseFooter().prunedRowGroups(columns), 0, new BitSet()), executor);
     }
 
     private CompletableFuture<BitSet> addRows(OpenFile file, Iterator<RowGroupReader> groups, int first, BitSet found) {

@@ -107,7 +107,8 @@ class CheckpointTest {
         var forged = story.cluster
                 .network()
                 .forge(
-                        request -> request.has(Call.Seal.class) && request.sender().equals(story.client.host()),
+                        request ->
+                                request.has(Call.Seal.class) && request.sender().equals(story.client.host()),
                         replies -> replies.stream()
                                 .map(reply -> reply instanceof Reply.Sealed seal
                                         ? new Reply.Sealed(
