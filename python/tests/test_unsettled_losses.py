@@ -11,7 +11,7 @@ from tidewater import Client
 NODES = 1
 
 JOB = """
-import asyncio, contextlib, weakref
+import asyncio, code, contextlib, weakref
 from concurrent.futures import ThreadPoolExecutor, wait
 ROW = [dict(id=9)]
 ELSEWHERE = os.environ["TIDEWATER_URL"].replace("127.0.0.1", "localhost")
@@ -65,6 +65,7 @@ LOST = {
     "ends a thread": "in_thread(job.fenced().result)",
     "leaves it in a pool": "wait([ThreadPoolExecutor().submit(job.fenced().result)])",
     "gathers and ignores it": "asyncio.run(gathered(job.fenced()))",
+    "outlives a Ctrl-C": "job.fenced(); code.InteractiveInterpreter().runsource('raise KeyboardInterrupt')",
     "closes in a finalizer": "job.fenced(); weakref.finalize(set(), job.stream.close)",
     "closes in an exit handler": "job.fenced(); atexit.register(job.client.close)",
     "appends in the last exit handler": "job.open(); early.append(lambda s=job.stream: catch(s.append, ROW))",

@@ -39,7 +39,7 @@ Thirty-eight small Python jobs and eleven Java jobs ran against a real node. The
   thrown and the writer abandoned. It still throws if the job was never told, since a watchdog thread may have been the one to abandon it.
 - **Some lost rows were not counted,** and the job exited with 0. Rows that need a node before they are queued, to convert values or add a column, failed there if the table was gone or the client closed.
 
-One case was left. If a script embeds Python's `code.InteractiveInterpreter`, and a Ctrl-C ends a statement there, the client takes the later exit for that Ctrl-C and does not check for losses.
+A fourth fault was Python's alone. If a script embedded an interpreter, and a Ctrl-C ended a statement there, the client took the later exit for that Ctrl-C and did not check for losses. It now checks that the interrupt reached the outermost frame.
 
 The tests that the new rule replaced were compared with their successors. Two cases whose behaviour remains had been dropped, and are back: a callback that is still running at the exit, and a finalizer that fails while a bad row is being handled.
 

@@ -165,7 +165,11 @@ class _ExitHandler:
 
 def _ends_by_ctrl_c() -> bool:
     """Ctrl-C must work while the cluster is down, and has its own exit status."""
-    return isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and not hasattr(sys, "ps1")
+    last = getattr(sys, "last_value", None)
+    if not isinstance(last, KeyboardInterrupt) or hasattr(sys, "ps1"):
+        return False
+    # An interpreter that the program embeds records its errors there too. Those never reached the outermost frame.
+    return last.__traceback__ is None or last.__traceback__.tb_frame.f_back is None
 
 
 def _import_thread_pools() -> None:
