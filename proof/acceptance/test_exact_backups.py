@@ -39,7 +39,7 @@ def test_a_finished_restore_is_not_repeated_once_its_source_has_changed(frail: F
     frail.run(*BACK_UP)
 
     for place in (*finished, "whole"):
-        assert "an earlier state" in refusal(frail, *restore(place))
+        assert "another state" in refusal(frail, *restore(place))
     for place in unfinished:
         frail.run(*restore(place))
         serve(frail, f"{NEW}-{place}")

@@ -320,7 +320,7 @@ public final class Backups {
          * the same backup, and gone on with its successor.
          */
         private CompletableFuture<Void> requireOutdated(Throwable failure, Source from) {
-            if (runs == 1 || !String.valueOf(failure.getMessage()).contains("holds an earlier state")) {
+            if (runs == 1 || !String.valueOf(failure.getMessage()).contains("holds another state")) {
                 return Futures.failed(failure);
             }
             return from.successor().thenCompose(later -> {
