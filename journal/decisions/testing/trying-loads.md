@@ -42,6 +42,8 @@ Outside quotes, Spark means a backslash as text and pandas as an escape, so that
 **Times with one reading were refused:** PostgreSQL's `+00:19:32` for old dates, Go's and JavaScript's zone names after the offset, and the `date` command's year after the clock.
 PostgreSQL's escaped bytes were refused without naming the flag.
 
+**An empty argument to `append` no longer said that it was empty,** since `--command` had made the files optional. An existing test showed it.
+
 ## Left as it is
 
 - A comma-separated text export with escapes and no `\N` keeps its escapes. Refusing it would refuse every CSV with a path such as `C:\temp`.

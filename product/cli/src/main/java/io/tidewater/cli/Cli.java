@@ -87,10 +87,13 @@ public final class Cli {
         String message = String.valueOf(mistake.getMessage()).replaceFirst("^Error: ", "");
         if (mistake instanceof UnmatchedArgumentException unmatched) {
             String word = unmatched.getUnmatched().getFirst();
-            message = "`" + command + "` does not take \"" + word + "\"."
-                    + Commands.nearest(word, mistake.getCommandLine())
+            // Where paths are optional, the parser reports one that it cannot convert as a word too many.
+            String hint = word.isEmpty()
+                    ? " That argument is empty, as an unset variable would be. For the working folder, write ."
+                    : Commands.nearest(word, mistake.getCommandLine())
                             .map(meant -> " Did you mean \"" + meant + "\"?")
                             .orElse("");
+            message = "`" + command + "` does not take \"" + word + "\"." + hint;
         }
         return message + "\nSee `" + command + " --help`.";
     }
