@@ -294,6 +294,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
+- [Trying column changes, filters on fields and allow-null](decisions/testing/trying-columns.md)
+- [Trying jobs and checked replacements: the nodes held, and the clients guessed wrongly what a job had read](decisions/testing/trying-jobs.md)
+- [Trying the Kafka sink's progress and Spark's `once`](decisions/testing/trying-kafka-and-spark.md)
+- [Trying late copies, exits and rights](decisions/testing/trying-late-copies-and-rights.md)
+- [Trying loads and values](decisions/testing/trying-loads.md) Does exit 0 mean that every row is stored with its values?
 - [Trying backups, restores, new endpoints and upgrades](decisions/testing/trying-restores.md)
 - [Verdicts on the tests that were loosened before 0.4](decisions/testing/verdicts-on-loosened-tests.md)
 
@@ -366,6 +371,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A bucket that was slow, but answered, held up the tables of other buckets](bugs/shard/slow-bucket-holds-up-the-others.md)
 - [K139: one sparse table that could not upload held up every checkpoint by 30 s](bugs/shard/sparse-pass-holds-up-the-others.md)
 - [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](bugs/shard/sparse-passes-fill-the-heap.md)
+- [The status of a table missed that its metadata file was lost](bugs/shard/status-missed-a-lost-file.md)
 
 ### Changing and publishing tables
 
@@ -888,6 +894,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [What still got past an accepted loss: a sleeper's clock, and a table without a trace](bugs/repair/a-fence-for-sleepers-without-timing.md)
 - [A repeated restore of one table succeeded though the table had changed](bugs/repair/a-repeated-restore-passed-a-changed-table.md)
+- [A table's restore stored three versions that changed nothing](bugs/repair/a-restore-confirmed-default-rules.md)
 - [A restored table told a true repeat to take a new key](bugs/repair/a-restored-tables-repeated-post.md)
 - [A cluster that was wound back replaced its own backup](bugs/repair/a-wound-back-cluster-replaced-its-backup.md)
 - [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
@@ -1010,6 +1017,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Testing
 
+- [A paused node's last request changed the store under a test](bugs/testing/a-paused-node-changed-the-store.md)
+- [A reworded refusal failed the simulator](bugs/testing/a-reworded-refusal-failed-the-simulator.md)
 - [A benchmark's set-up that never ended](bugs/testing/a-set-up-that-never-ended.md)
 - [A restored table lacked its base table, in the simulator only](bugs/testing/a-toy-version-with-two-contents.md)
 - [K15: one history check failed, and its record was lost unread](bugs/testing/k15-a-failure-whose-record-was-lost.md)
