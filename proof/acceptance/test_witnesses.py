@@ -7,7 +7,7 @@ import pytest
 
 from frail import FrailCluster, StoreRequest, position_in
 from harness import PATIENCE_S, wait_until
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, put_back, shards_of, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, post, put_back, shards_of, stop_nodes
 from test_backup import NEW, VAULT, on_key, refusal
 from test_buckets import TWO, fill
 from test_buckets import copy as copy_bucket
@@ -63,14 +63,20 @@ def test_or_until_its_objects_are_put_back(frail: FrailCluster) -> None:
     assert notes(frail) == ["kept", "lost"]
 
 
-@pytest.mark.parametrize(("trimmed", "split"), [(False, False), (True, False), (False, True)])
+def is_only_a_marker(frail: FrailCluster, shard: str) -> bool:
+    """Whether a split shard's newest snapshot lies beyond its log, which ends with the split."""
+    newest = max(map(position_in, frail.keys(f"^shards/{shard}/snapshots/")))
+    return newest > max(map(position_in, frail.keys(f"^shards/{shard}/log/")))
+
+
+@pytest.mark.parametrize(("trimmed", "split"), [(False, False), (True, False), (False, True), (True, True)])
 def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(
     frail: FrailCluster, trimmed: bool, split: bool
 ) -> None:
     whole = lose_a_row_without_trace(frail)
     disk = frail.directory / "0"
     aside = disk.rename(frail.directory / "aside")
-    frail.start_nodes("--pack-interval", "100ms" if trimmed else "1000d")
+    frail.start_nodes("--pack-interval", "100ms" if trimmed else "1000d", "--sweep-interval", "1s" if trimmed and split else "20s")
     writer = Writer(frail)
     writer.append("new")
     (shard,) = shards_of(frail)
@@ -85,6 +91,10 @@ def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(
     if split:
         frail.run("shard", "split", shard, "--yes")
         writer.append("new")
+    if trimmed and split:
+        # Once its packs are merged, the parent's last state gives way to a marker, which names no claims.
+        post(frail, f"{TABLE}/checkpoint")
+        wait_until(lambda: is_only_a_marker(frail, shard), "the parent to be closed")
     stop_nodes(frail)
     shutil.rmtree(disk)
     aside.rename(disk)

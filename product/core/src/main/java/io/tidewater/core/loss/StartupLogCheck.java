@@ -202,22 +202,30 @@ public final class StartupLogCheck {
                 && LogObject.decode(written.key(), start).writtenAtMillis() != written.writtenAtMillis();
     }
 
+    /** The marker of a split shard names no claims, so a child's snapshot, which has its ancestors' claims too, is read instead. */
     private CompletableFuture<Finding> judgeBy(String key, WrittenPosition written) {
-        CompletableFuture<Finding> judged = lastReading
+        CompletableFuture<Snapshot> read = lastReading
                 .thenCompose(_ -> env.store().get(key))
-                .thenApplyAsync(
-                        bytes -> {
-                            Snapshot state = Snapshot.decode(key, bytes);
-                            boolean passed =
-                                    new ClaimHistory(state.lineage()).includes(written.origin(), state.position());
-                            if (state.incarnation() > written.incarnation()) {
-                                return passed ? Finding.REPAIRED : Finding.REPAIRED_WITHOUT;
-                            }
-                            return passed ? Finding.PASSED : Finding.FORKED;
-                        },
-                        env.chores());
-        lastReading = judged.exceptionally(_ -> Finding.PASSED);
-        return judged;
+                .thenApplyAsync(bytes -> Snapshot.decode(key, bytes), env.chores());
+        lastReading = read.handle((_, _) -> true);
+        return read.thenComposeAsync(
+                state -> !state.split() || state.canPassOn()
+                        ? Futures.completed(findingIn(state, written))
+                        : snapshotPast(written, state.shard().children().stream())
+                                .thenComposeAsync(
+                                        child -> child.isPresent()
+                                                ? judgeBy(child.get(), written)
+                                                : Futures.completed(findingIn(state, written)),
+                                        env.loop()),
+                env.loop());
+    }
+
+    private static Finding findingIn(Snapshot state, WrittenPosition written) {
+        boolean passed = new ClaimHistory(state.lineage()).includes(written.origin(), state.position());
+        if (state.incarnation() > written.incarnation()) {
+            return passed ? Finding.REPAIRED : Finding.REPAIRED_WITHOUT;
+        }
+        return passed ? Finding.PASSED : Finding.FORKED;
     }
 
     /** A wrong clock only changes how the loss is reported. */
