@@ -7,7 +7,7 @@ own_cores=
 shared_cores=
 
 # Many suites mostly wait, so more than $slots may run while this many cores are idle.
-SPARE_CORES=3
+SPARE_CORES=2
 
 # One a line, or none if processes cannot be bound to them.
 usable_cores() {

@@ -12,7 +12,7 @@ undisturbed_name=
 needed_step=nothing
 
 # A suite that can be divided is cut into parts of at most this many seconds.
-PART_SECONDS=180
+PART_SECONDS=300
 
 # A new suite starts before the many that are known to be short.
 UNKNOWN_SECONDS=120
