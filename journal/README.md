@@ -10,6 +10,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### The log, its fence and its format
 
+- [A split shard's marker names no claims](decisions/log/a-marker-names-no-claims.md) Why did a node that remembered a lost row carry on, once in several runs?
 - [Rows after a takeover](decisions/log/cold-takeover.md) Where does a new owner get its rows? (superseded in part)
 - [The heir follows the log](decisions/log/following-the-log.md) How is a takeover kept short?
 - [A node's disk bears witness against a wound-back store](decisions/log/landmarks.md)
@@ -233,6 +234,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Measuring a real deployment](decisions/speed/deployed-bench.md) What do TLS, partitions and a strict store cost?
 - [Fewer writes to sockets: how long an acknowledgement is held, and paced polling](decisions/speed/fewer-socket-writes.md)
 - [What the finished code measures against each aim](decisions/speed/figures-of-0.3.md)
+- [The figures that release 0.4 published](decisions/speed/figures-of-0.4.md)
 - [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s?
 - [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
@@ -258,6 +260,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Testing
 
 - [One history run has cores of its own (K157, K159)](decisions/testing/a-quiet-history-run.md) How can CI judge waits while every core is busy?
+- [A shorter run of all the tests](decisions/testing/a-shorter-ci.md) Why did CI take 33 minutes, and what shortened it?
 - [A shorter manual](decisions/testing/a-shorter-manual.md) What does the manual leave out, and where did that go?
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?

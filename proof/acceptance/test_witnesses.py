@@ -76,7 +76,9 @@ def test_a_node_that_finds_its_log_carried_on_without_its_rows_stops(
     whole = lose_a_row_without_trace(frail)
     disk = frail.directory / "0"
     aside = disk.rename(frail.directory / "aside")
-    frail.start_nodes("--pack-interval", "100ms" if trimmed else "1000d", "--sweep-interval", "1s" if trimmed and split else "20s")
+    frail.start_nodes(
+        "--pack-interval", "100ms" if trimmed else "1000d", "--sweep-interval", "1s" if trimmed and split else "20s"
+    )
     writer = Writer(frail)
     writer.append("new")
     (shard,) = shards_of(frail)
