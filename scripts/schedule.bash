@@ -40,11 +40,17 @@ cores_are_idle() {
   [[ $(($(idle_ticks) - before)) -ge $((SPARE_CORES * 100)) ]]
 }
 
+# A node has hundreds of threads, and each takes a process id. A suite starts its nodes only some seconds after it began.
+threads_are_few() {
+  [[ -r /proc/loadavg ]] || return 1
+  [[ $(awk '{ sub(/.*\//, "", $4); print $4 }' /proc/loadavg) -lt $(($(cat /proc/sys/kernel/pid_max) * 3 / 5)) ]]
+}
+
 has_room() {
   local running least=$slots
   running=$(jobs -pr | wc -l)
   if [[ -n $shared_cores ]]; then least=$((slots - slots * OWN_CORES / cores + 1)); fi
-  [[ $running -lt $least ]] || { [[ $running -lt $most_slots ]] && cores_are_idle; }
+  [[ $running -lt $least ]] || { [[ $running -lt $most_slots ]] && threads_are_few && cores_are_idle; }
 }
 
 # has_ended NAME: true of a suite or step that has passed or failed, and of "nothing".

@@ -37,7 +37,8 @@ CLEAN_ENV = {key: value for key, value in os.environ.items() if not key.startswi
 
 # A node that lives for 20 s spends most of its processor time in the optimizing compiler, so most tests run without it.
 # A file that sets DEPLOYED_JVM runs with the flags that users have, as the scenarios and the history check always do.
-SHORT_LIVED_JVM = "-XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining"
+# The count of processors keeps its threads few, so that many clusters can run side by side.
+SHORT_LIVED_JVM = "-XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining -XX:ActiveProcessorCount=8"
 
 # A table falls due at any point of the merge age, and tests assert which rows are unmerged.
 NO_MERGES_BY_AGE = "100000h"

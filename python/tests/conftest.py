@@ -48,7 +48,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureReq
         for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
             patch.delenv(name)
         # A short-lived node would spend most of its processor time in the optimizing compiler.
-        patch.setenv("TIDEWATER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining")
+        patch.setenv("TIDEWATER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining -XX:ActiveProcessorCount=8")
         command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0", "--nodes", str(nodes)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
             try:

@@ -40,6 +40,8 @@ the history check, the scenarios, every Java test, and ten acceptance files that
 ## What failed
 
 A first attempt to time the old run, at a low priority beside other work, finished 31 suites in 17 minutes and was stopped. The 33 minutes are from the last release's own CI.
+With a margin of two cores, 29 suites ran at once, and a node could not start a thread: each had 444 on 32 cores, and the machine has 32,768 process ids.
+Short-lived nodes now size their pools for eight cores, at most 24 suites run, and no extra one starts once three fifths of the ids are taken.
 The runner's first version hung, because a loop's variable was not local and overwrote the name of the step that was running it.
 
 ## What is left
