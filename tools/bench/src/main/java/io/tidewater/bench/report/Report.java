@@ -42,6 +42,7 @@ public record Report(
         long checkpointRejections,
         double longestWriteGapMs,
         double longestStreamGapMs,
+        Stalls stalls,
         @Nullable Double oldestUnmergedS,
         Sample.@Nullable StoreRequests storeRequests,
         @Nullable Double storeDollarsPerHour,

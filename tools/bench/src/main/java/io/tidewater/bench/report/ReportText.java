@@ -27,6 +27,7 @@ final class ReportText {
         lines.add("");
         addWork();
         addCosts();
+        addStalls();
         report.problems().stream().limit(PROBLEMS_SHOWN).forEach(problem -> add("problem      %s", problem));
         lines.add("");
         addHeadline();
@@ -123,6 +124,22 @@ final class ReportText {
                 Words.counted(report.generator().processes(), "process"),
                 figure(report.blobCpuCores()));
         report.limitedBy().stream().limit(LIMITS_SHOWN).forEach(limit -> add("limited by   %s", limit));
+    }
+
+    private void addStalls() {
+        Stalls stalls = report.stalls();
+        add(
+                "stalls       %s with an append p99 over 1 s, at worst %,.0f ms; longest gap in writes %,.0f ms",
+                Words.counted(stalls.slowSeconds().size(), "second"),
+                stalls.worstSecondMs(),
+                report.longestWriteGapMs());
+        Double worst = stalls.worstBurstMs();
+        Double calm = stalls.calmBurstMs();
+        if (!report.faults().isEmpty() && worst != null && calm != null) {
+            add(
+                    "             worst burst %,.0f ms, which is %.2f times a calm one of %,.0f ms",
+                    worst, worst / calm, calm);
+        }
     }
 
     private void addHeadline() {

@@ -65,6 +65,7 @@ public final class Reporter {
                 .nodeCpuCores();
         Report.Generator generator = generator();
         Waits waits = checkpoints.overall;
+        List<Report.Second> timeline = timeline(all);
         return new Report(
                 workload.name(),
                 workload.seed(),
@@ -94,6 +95,12 @@ public final class Reporter {
                 waits.rejections,
                 Latencies.millis(appends.longestTableGapMicros),
                 Latencies.millis(appends.longestStreamGapMicros),
+                Stalls.of(
+                        timeline.stream()
+                                .filter(each -> isMeasured(each.second()))
+                                .toList(),
+                        largeBursts.stream().map(Burst::figures).toList(),
+                        faults),
                 samples.stream()
                         .map(Sample::backlog)
                         .filter(Objects::nonNull)
@@ -114,7 +121,7 @@ public final class Reporter {
                 checks,
                 faults,
                 checkpoints.bursts.stream().map(Burst::figures).toList(),
-                timeline(all));
+                timeline);
     }
 
     private static void addUnfinished(Findings findings, long count, String what) {
