@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 public interface Bucket {
     CompletableFuture<Void> put(String key, byte[] bytes);
 
+    /** The same for a body whose memory may be used again. An attempt that meets a released body fails. */
+    default CompletableFuture<Void> put(String key, Body body) {
+        try {
+            return put(key, body.toArray());
+        } catch (IllegalStateException released) {
+            return CompletableFuture.failedFuture(released);
+        }
+    }
+
     /** A put of a heartbeat, which must not wait behind uploads. */
     default CompletableFuture<Void> overwrite(String key, byte[] bytes) {
         return put(key, bytes);

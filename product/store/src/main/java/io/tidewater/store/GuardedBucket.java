@@ -47,6 +47,11 @@ public final class GuardedBucket implements Bucket {
     }
 
     @Override
+    public CompletableFuture<Void> put(String key, Body body) {
+        return onceChecked(() -> bucket.put(key, body));
+    }
+
+    @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
         return onceChecked(() -> bucket.overwrite(key, bytes));
     }

@@ -23,6 +23,11 @@ public interface ObjectStore {
     /** Stores an object under a key that only ever gets these bytes. Uploads queue by their due time. */
     CompletableFuture<Void> upload(String key, byte[] bytes, Due due);
 
+    /** The same for a body, which the caller may {@linkplain Body#release release} as soon as the result completes. */
+    default CompletableFuture<Void> upload(String key, Body body, Due due) {
+        return upload(key, body.toArray(), due);
+    }
+
     /** The same, for an object that nobody waits for. */
     CompletableFuture<Void> upload(String key, byte[] bytes);
 

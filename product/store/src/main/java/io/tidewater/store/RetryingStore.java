@@ -92,8 +92,13 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> upload(String key, byte[] bytes, Due due) {
+        return upload(key, Body.of(bytes), due);
+    }
+
+    @Override
+    public CompletableFuture<Void> upload(String key, Body body, Due due) {
         return Request.run(
-                traffic, watched(new Plan<>(Purpose.UPLOAD, key, bytes.length, () -> bucket.put(key, bytes))), due);
+                traffic, watched(new Plan<>(Purpose.UPLOAD, key, body.size(), () -> bucket.put(key, body))), due);
     }
 
     @Override

@@ -35,6 +35,11 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
+    public CompletableFuture<Void> put(String key, Body body) {
+        return in(key, bucket -> bucket.put(key, body));
+    }
+
+    @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
         return in(key, bucket -> bucket.overwrite(key, bytes));
     }

@@ -6,6 +6,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.store.Body;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -116,7 +117,17 @@ public interface Lake {
 
     record Totals(long rows, long bytes, long files) {}
 
-    record Upload(String key, byte[] bytes) {}
+    /** An object to store. Only those from {@link #join} can have a body that needs {@linkplain Body#release releasing}. */
+    record Upload(String key, Body body) {
+        public Upload(String key, byte[] bytes) {
+            this(key, Body.of(bytes));
+        }
+
+        /** This copies a body that is not an array. */
+        public byte[] bytes() {
+            return body.toArray();
+        }
+    }
 
     record Encoded(List<DataFile> files, List<Upload> uploads) {}
 

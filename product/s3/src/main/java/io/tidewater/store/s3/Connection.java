@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tidewater.store.Body;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,7 +41,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
      */
     record Exchange(
             HttpRequest request,
-            byte[] body,
+            Body body,
             @Nullable Supplier<CompletableFuture<?>> pause,
             CompletableFuture<Answer> answer,
             Meter meter) {}
@@ -79,7 +80,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     /** The kernel takes megabytes of a body at once, so on a slow link only it knows that they are still going out. */
     void askKernel() {
         if (exchange != null
-                && exchange.body().length > 0
+                && exchange.body().size() > 0
                 && quietNanos() > WORTH_ASKING_NANOS
                 && channel instanceof EpollSocketChannel socket
                 && socket.isActive()) {
@@ -123,11 +124,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void write(Exchange sending, int from) {
         movedAt(System.nanoTime());
-        int last = sending.body().length - 1;
+        int last = sending.body().size() - 1;
         var pause = from < last ? sending.pause() : null;
         int length = Math.min(SLICE_BYTES, (pause == null ? last + 1 : last) - from);
-        ByteBuf slice = Unpooled.wrappedBuffer(sending.body(), from, length);
-        if (from + length == sending.body().length) {
+        ByteBuf slice;
+        try {
+            slice = copyOf(sending.body(), from, length);
+        } catch (IllegalStateException released) {
+            // Another attempt has ended the request. The store drops a body that is cut short.
+            fail(released);
+            return;
+        }
+        if (from + length == sending.body().size()) {
             sentWhole = true;
             channel.writeAndFlush(new DefaultLastHttpContent(slice), channel.voidPromise());
             return;
@@ -146,6 +154,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 channel.eventLoop().execute(rest);
             }
         });
+    }
+
+    /** The socket and TLS both want native memory, so this copy only takes the place of theirs. */
+    private ByteBuf copyOf(Body body, int from, int length) {
+        if (length == 0) {
+            return Unpooled.EMPTY_BUFFER;
+        }
+        ByteBuf slice = channel.alloc().directBuffer(length, length);
+        try {
+            body.copyTo(from, slice.nioBuffer(0, length));
+        } catch (RuntimeException e) {
+            slice.release();
+            throw e;
+        }
+        return slice.writerIndex(length);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tidewater.store.Body;
 import io.tidewater.store.s3.Connection.Exchange;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -232,7 +233,7 @@ final class ConnectionPool {
         request.headers().set(HttpHeaderNames.HOST, origin.authority());
         var answer = new CompletableFuture<Answer>();
         loop.schedule(() -> answer.cancel(false), IDLE_NANOS, TimeUnit.NANOSECONDS);
-        return new Exchange(request, Answer.NO_BODY, null, answer, new Meter());
+        return new Exchange(request, Body.EMPTY, null, answer, new Meter());
     }
 
     private void onLoop(Runnable task) {

@@ -26,6 +26,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.ExecutorScheduler;
+import io.tidewater.store.Body;
 import io.tidewater.store.Transfer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -103,12 +104,12 @@ final class ObjectTransport implements AutoCloseable {
 
         /** For what a log or a heartbeat waits on. */
         Transfer<Answer> sendPromptly(Supplier<HttpRequest> request, byte[] body) {
-            return send(prompt, request, body, null);
+            return send(prompt, request, Body.of(body), null);
         }
 
         /** The same way, but the body's last byte waits for the future that {@code pause} gives. */
         Transfer<Answer> sendSlowly(Supplier<HttpRequest> request, byte[] body, Supplier<CompletableFuture<?>> pause) {
-            return send(prompt, request, body, pause);
+            return send(prompt, request, Body.of(body), pause);
         }
 
         /** A log's check, which must not wait behind uploads either. Unlike a heartbeat, it shows that a burst may come. */
@@ -119,6 +120,10 @@ final class ObjectTransport implements AutoCloseable {
 
         /** A request and its hedge have the same key, and so meet in one pool. */
         Transfer<Answer> sendInBulk(String key, Supplier<HttpRequest> request, byte[] body) {
+            return sendInBulk(key, request, Body.of(body));
+        }
+
+        Transfer<Answer> sendInBulk(String key, Supplier<HttpRequest> request, Body body) {
             return send(bulk.get(Math.floorMod(key.hashCode(), bulk.size())), request, body, null);
         }
     }
@@ -184,7 +189,7 @@ final class ObjectTransport implements AutoCloseable {
     private static Transfer<Answer> send(
             ConnectionPool pool,
             Supplier<HttpRequest> request,
-            byte[] body,
+            Body body,
             @Nullable Supplier<CompletableFuture<?>> pause) {
         var meter = new Meter();
         var answer = new Transfer<Answer>(meter);

@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.store.Body;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.StoreTime;
 import io.tidewater.store.ThrottledException;
@@ -29,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
@@ -72,14 +72,19 @@ final class S3Bucket implements Bucket {
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
-        var put = new Put(key, bytes);
-        return read(host.sendInBulk(key, put::always, bytes), put::stored);
+        return put(key, Body.of(bytes));
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, Body body) {
+        var put = new Put(key, body);
+        return read(host.sendInBulk(key, put::always, body), put::stored);
     }
 
     @Override
     @SuppressWarnings("NullAway") // Void has no other value.
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
-        var put = new Put(key, bytes);
+        var put = new Put(key, Body.of(bytes));
         List<String> earlier = versions.soFar(key);
         return read(host.sendPromptly(put::always, bytes), answer -> {
             put.stored(answer);
@@ -96,14 +101,14 @@ final class S3Bucket implements Bucket {
 
     @Override
     public CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes) {
-        var put = new Put(key, bytes);
+        var put = new Put(key, Body.of(bytes));
         return read(host.sendPromptly(put::ifAbsent, bytes), put::created);
     }
 
     @Override
     public CompletableFuture<Boolean> putIfAbsentSlowly(
             String key, byte[] bytes, Supplier<CompletableFuture<?>> pause) {
-        var put = new Put(key, bytes);
+        var put = new Put(key, Body.of(bytes));
         return read(host.sendSlowly(put::ifAbsent, bytes, pause), put::created);
     }
 
@@ -175,7 +180,7 @@ final class S3Bucket implements Bucket {
         Supplier<HttpRequest> request = () -> bucket(
                 POST,
                 new TreeMap<>(Map.of("delete", "")),
-                with("content-md5", Md5Utils.md5AsBase64(body), carrying("application/xml", body)));
+                with("content-md5", Md5Utils.md5AsBase64(body), carrying("application/xml", body.length)));
         return read(host.sendInBulk("", request, body), answer -> {
             // The status is 200 even when single keys fail.
             for (XmlElement error : answer.expectXml("DeleteResult").getElementsByName("Error")) {
@@ -255,8 +260,8 @@ final class S3Bucket implements Bucket {
         return signer.sign(method, pathOf(key), "", headers);
     }
 
-    private SortedMap<String, String> carrying(String type, byte[] body) {
-        return with("content-type", type, with("content-length", Integer.toString(body.length), headers()));
+    private SortedMap<String, String> carrying(String type, int length) {
+        return with("content-type", type, with("content-length", Integer.toString(length), headers()));
     }
 
     private SortedMap<String, String> headers() {
@@ -271,10 +276,10 @@ final class S3Bucket implements Bucket {
     /** One PUT. With its checksum, the store refuses a damaged body instead of acknowledging it. Object Lock demands one. */
     private final class Put {
         private final String key;
-        private final byte[] body;
+        private final Body body;
         private String checksum = "";
 
-        Put(String key, byte[] body) {
+        Put(String key, Body body) {
             this.key = key;
             this.body = body;
         }
@@ -302,13 +307,11 @@ final class S3Bucket implements Bucket {
         }
 
         private SortedMap<String, String> describingBody() {
-            var crc = new CRC32C();
-            crc.update(body);
             checksum = Base64.getEncoder()
                     .encodeToString(ByteBuffer.allocate(Integer.BYTES)
-                            .putInt((int) crc.getValue())
+                            .putInt(body.checksum())
                             .array());
-            return with(Answer.CHECKSUM, checksum, carrying("application/octet-stream", body));
+            return with(Answer.CHECKSUM, checksum, carrying("application/octet-stream", body.size()));
         }
     }
 

@@ -202,9 +202,12 @@ public final class ShardContext {
         return new Due(env.loop().nanoTime(), table.namespace());
     }
 
+    /** Stores the objects, and releases each one's body as its upload ends. */
     public CompletableFuture<Void> upload(List<Lake.Upload> objects, Due due) {
         return resume(Futures.allOf(objects.stream()
-                .map(object -> env.store().upload(object.key(), object.bytes(), due))
+                .map(object -> env.store()
+                        .upload(object.key(), object.body(), due)
+                        .whenComplete((_, _) -> object.body().release()))
                 .toArray(CompletableFuture[]::new)));
     }
 
