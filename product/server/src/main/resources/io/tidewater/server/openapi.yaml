@@ -711,6 +711,7 @@ components:
       properties:
         op: {const: create_table}
         restoring: {type: string, description: 'Set by a restore, to keep writers out until finish_restore.'}
+        primary_key: {type: object, description: Reserved. A call that has it is refused.}
         history: {type: array, items: {type: object}, description: 'Set by a restore: the steps that follow the first schema, each with a schema or a change.'}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
@@ -1434,6 +1435,7 @@ components:
         tablets: {type: integer, format: int32}
         schemas: {type: array, items: {$ref: '#/components/schemas/Schema'}}
         partition_by: {type: array, items: {type: string}}
+        primary_key: {type: object, description: Reserved. No table has it.}
         folder_salt: {type: integer, format: int32, description: Moves the table's folder off a bucket that was failing at its creation.}
         rules:
           type: object

@@ -106,6 +106,28 @@ public sealed interface DefinitionChange {
         }
     }
 
+    /** Sets {@link TableRules#keepDeletes}, or without a time takes it back to the usual one. */
+    @JsonTypeName("keep_deletes")
+    record KeepDeletes(@Nullable Long keepMillis) implements DefinitionChange {
+
+        @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.KEEP_DELETES);
+        }
+
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            if (keepMillis != null) {
+                if (table.primaryKey() == null || table.primaryKey().keepFirst()) {
+                    throw new TidewaterException(
+                            ErrorCode.BAD_REQUEST, table.name() + " has no deletes of keys to keep");
+                }
+                Retention.requireInRange(keepMillis);
+            }
+            return table.revised(table.rules().withKeepDeletes(keepMillis));
+        }
+    }
+
     /** Opens a restored table to writers. Its other tablets hear of that with a copy of the schema. */
     @JsonTypeName("finish_restore")
     record FinishRestore() implements DefinitionChange {

@@ -88,7 +88,7 @@ public record Retention(int fieldId, long keepMillis) {
         return List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(column.type());
     }
 
-    private static void requireInRange(long keepMillis) {
+    static void requireInRange(long keepMillis) {
         if (keepMillis < SHORTEST.toMillis() || keepMillis > LONGEST.toMillis()) {
             throw refusal("rows can be kept for between one second and 36,500 days, not " + keepMillis + " ms");
         }

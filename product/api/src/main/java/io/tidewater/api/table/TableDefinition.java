@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionBy Iceberg transforms such as {@code day(at)}; empty when unpartitioned. It follows the rules' last
  *     partitioning, if they have any
  * @param folderSalt moves the table's folder, if its bucket was failing when the table was created
+ * @param primaryKey absent if the table keeps every row that is appended
  */
 public record TableDefinition(
         TableName name,
@@ -32,7 +33,9 @@ public record TableDefinition(
         List<Schema> schemas,
         List<String> partitionBy,
         @Nullable Integer folderSalt,
-        TableRules rules) {
+        TableRules rules,
+        @Nullable PrimaryKey primaryKey) {
+
     public TableDefinition {
         schemas = List.copyOf(schemas);
         partitionBy = List.copyOf(partitionBy);
@@ -44,7 +47,17 @@ public record TableDefinition(
     }
 
     public TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
-        this(name, id, tablets, schemas, partitionBy, null, TableRules.NONE);
+        this(name, id, tablets, schemas, partitionBy, null, TableRules.NONE, null);
+    }
+
+    /** Gives a new table its key, and the columns that the key needs. */
+    public TableDefinition keyedBy(PrimaryKey.ByName key) {
+        Schema first = key.complete(schema());
+        return withSchemas(List.of(first)).withPrimaryKey(key.boundTo(first));
+    }
+
+    public TableDefinition withPrimaryKey(@Nullable PrimaryKey key) {
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, rules, key);
     }
 
     public Rounding rounding() {
@@ -60,17 +73,20 @@ public record TableDefinition(
     }
 
     public TableDefinition withSchema(Schema next) {
+        if (primaryKey != null) {
+            primaryKey.requireKeptBy(schema(), next);
+        }
         var all = new ArrayList<>(schemas);
         all.add(next);
         return withSchemas(all);
     }
 
     public TableDefinition withSchemas(List<Schema> others) {
-        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt, rules);
+        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt, rules, primaryKey);
     }
 
     public TableDefinition withFolderSalt(int salt) {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt, rules);
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt, rules, primaryKey);
     }
 
     /** With these rules, under the next revision if they differ from its own. */
@@ -82,7 +98,7 @@ public record TableDefinition(
 
     /** With just these rules, revision and all. */
     public TableDefinition withRules(TableRules others) {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, others);
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, others, primaryKey);
     }
 
     /** With the columns and the partitioning that it had when this schema was current. */
@@ -93,7 +109,8 @@ public record TableDefinition(
         TableRules then = rules.withPartitionings(rules.partitionings().stream()
                 .filter(each -> each.schemaId() <= schemaId)
                 .toList());
-        return new TableDefinition(name, id, tablets, schemas.subList(0, schemaId + 1), partitionBy, folderSalt, then);
+        return new TableDefinition(
+                name, id, tablets, schemas.subList(0, schemaId + 1), partitionBy, folderSalt, then, primaryKey);
     }
 
     /** Every partitioning that the table has had. The last is current. */

@@ -1,6 +1,7 @@
 package io.tidewater.api.table;
 
 import io.tidewater.api.schema.Schema;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param writersMayReplace whether a commit may replace rows without the admin role
  * @param gainsColumns whether the table gains the columns that writers bring
  * @param restoring names the source of a table whose restore has not finished. It takes no other writer, and may be dropped unasked
+ * @param keepDeletesMillis absent if {@link #keepDeletes} is the usual
  */
 public record TableRules(
         int revision,
@@ -23,9 +25,12 @@ public record TableRules(
         boolean gainsColumns,
         @Nullable Retention retention,
         Sorting sorting,
-        @Nullable String restoring)
+        @Nullable String restoring,
+        @Nullable Long keepDeletesMillis)
         implements Rules {
-    public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE, null);
+    public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE, null, null);
+
+    private static final Duration USUAL_KEEP_DELETES = Duration.ofDays(7);
 
     /** The rules that an admin sets one at a time, in the order of {@link #each}. */
     public enum Rule {
@@ -33,7 +38,8 @@ public record TableRules(
         ALLOW_REPLACE,
         GAIN_COLUMNS,
         RETENTION,
-        SORTING
+        SORTING,
+        KEEP_DELETES
     }
 
     public TableRules {
@@ -43,7 +49,13 @@ public record TableRules(
     /** Partitionings are only ever added, and a rename may list the first without changing it. */
     @Override
     public List<?> each() {
-        return Arrays.asList(Math.max(1, partitionings.size()), writersMayReplace, gainsColumns, retention, sorting);
+        return Arrays.asList(
+                Math.max(1, partitionings.size()),
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                sorting,
+                keepDeletesMillis);
     }
 
     /**
@@ -51,7 +63,8 @@ public record TableRules(
      * not among them: the new table may be an archive of this one, and nobody has asked to have its rows erased.
      */
     public TableRules forNewTable(Schema schema) {
-        return new TableRules(0, List.of(), writersMayReplace, gainsColumns, null, sorting.forNewTable(schema), null);
+        return new TableRules(
+                0, List.of(), writersMayReplace, gainsColumns, null, sorting.forNewTable(schema), null, null);
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
@@ -66,31 +79,69 @@ public record TableRules(
     }
 
     public TableRules withRetention(@Nullable Retention other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, other, sorting, restoring);
+        return new TableRules(
+                revision, partitionings, writersMayReplace, gainsColumns, other, sorting, restoring, keepDeletesMillis);
     }
 
     public TableRules withRestoring(@Nullable String source) {
-        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, sorting, source);
+        return new TableRules(
+                revision,
+                partitionings,
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                sorting,
+                source,
+                keepDeletesMillis);
     }
 
     @Override
     public TableRules withRevision(int other) {
-        return new TableRules(other, partitionings, writersMayReplace, gainsColumns, retention, sorting, restoring);
+        return new TableRules(
+                other,
+                partitionings,
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                sorting,
+                restoring,
+                keepDeletesMillis);
     }
 
     public TableRules withPartitionings(List<Partitioning> others) {
-        return new TableRules(revision, others, writersMayReplace, gainsColumns, retention, sorting, restoring);
+        return new TableRules(
+                revision, others, writersMayReplace, gainsColumns, retention, sorting, restoring, keepDeletesMillis);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
-        return new TableRules(revision, partitionings, allowed, gainsColumns, retention, sorting, restoring);
+        return new TableRules(
+                revision, partitionings, allowed, gainsColumns, retention, sorting, restoring, keepDeletesMillis);
     }
 
     public TableRules withGainsColumns(boolean other) {
-        return new TableRules(revision, partitionings, writersMayReplace, other, retention, sorting, restoring);
+        return new TableRules(
+                revision, partitionings, writersMayReplace, other, retention, sorting, restoring, keepDeletesMillis);
+    }
+
+    /** How long a table with a key remembers that a key was deleted, so that followers hear of it and older versions stay out. */
+    public Duration keepDeletes() {
+        return keepDeletesMillis == null ? USUAL_KEEP_DELETES : Duration.ofMillis(keepDeletesMillis);
+    }
+
+    TableRules withKeepDeletes(@Nullable Long millis) {
+        return new TableRules(
+                revision, partitionings, writersMayReplace, gainsColumns, retention, sorting, restoring, millis);
     }
 
     TableRules withSorting(Sorting other) {
-        return new TableRules(revision, partitionings, writersMayReplace, gainsColumns, retention, other, restoring);
+        return new TableRules(
+                revision,
+                partitionings,
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                other,
+                restoring,
+                keepDeletesMillis);
     }
 }

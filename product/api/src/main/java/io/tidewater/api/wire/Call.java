@@ -16,6 +16,7 @@ import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.KeyState;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.SchemaStep;
@@ -74,6 +75,7 @@ public sealed interface Call<R extends Reply> {
      * @param rules those of the table that {@code schema} was taken from, for a table that is to be like it
      * @param restoring for {@link TableRules#restoring}
      * @param history for a restore: the steps that follow {@code schema}. The table is created as they leave it
+     * @param primaryKey names columns of {@code schema}
      */
     @JsonTypeName("create_table")
     record CreateTable(
@@ -84,7 +86,8 @@ public sealed interface Call<R extends Reply> {
             List<String> partitionBy,
             @Nullable TableRules rules,
             @Nullable String restoring,
-            @Nullable List<SchemaStep> history)
+            @Nullable List<SchemaStep> history,
+            PrimaryKey.@Nullable ByName primaryKey)
             implements ToTablet<Reply.Table> {
 
         public CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy) {
@@ -98,7 +101,7 @@ public sealed interface Call<R extends Reply> {
                 int tablets,
                 List<String> partitionBy,
                 @Nullable TableRules rules) {
-            this(table, tableId, schema, tablets, partitionBy, rules, null, null);
+            this(table, tableId, schema, tablets, partitionBy, rules, null, null, null);
         }
     }
 

@@ -139,7 +139,8 @@ final class TableRestore {
                     first.partitionBy(),
                     TableRules.NONE.withPartitionings(first.rules().partitionings()),
                     mark,
-                    history.isEmpty() ? null : history);
+                    history.isEmpty() ? null : history,
+                    first.primaryKey() == null ? null : first.primaryKey().namedIn(first.schema()));
             Tables.Creation creation = session.await(session.tables().unlessItExists(target, () -> session.call(call)));
             TableDefinition table = creation.table().definition();
             if (creation.isNew() && table.rules().restoring() == null) {
@@ -190,6 +191,7 @@ final class TableRestore {
         table = setRule(table, new DefinitionChange.SortBy(rules.sorting().textIn(model.schema())));
         table = setRule(table, new DefinitionChange.AllowReplace(rules.writersMayReplace()));
         table = setRule(table, new DefinitionChange.GainColumns(rules.gainsColumns()));
+        table = setRule(table, new DefinitionChange.KeepDeletes(rules.keepDeletesMillis()));
         if (!table.schemas().equals(model.schemas())) {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "someone has changed the columns of " + target + " during its restore");

@@ -9,6 +9,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake.Effort;
+import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.RequiredFields;
 import io.tidewater.lake.compat.StoredNames;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -91,9 +92,16 @@ public final class PartitionedBlocks implements BlockCodec {
         return partitionerOf(table, schemaId, table.schemas().get(schemaId));
     }
 
-    /** For rows that have only some of that schema's columns. */
+    /**
+     * For rows that have only some of that schema's columns. A table with a primary key gets its partitions from maintenance, since
+     * grouping its rows here would lose their order (rule K2).
+     */
     Partitioner partitionerOf(TableDefinition table, int schemaId, Schema rows) {
-        return new Partitioner(rows, specs.forRows(table, schemaId));
+        return new Partitioner(
+                rows,
+                table.primaryKey() == null
+                        ? specs.forRows(table, schemaId)
+                        : specs.of(table).byId(DisputedPartitions.SPEC_ID));
     }
 
     /** The schema of blocks and files, which differs from the table's only inside nested columns and in its {@link StoredNames}. */

@@ -9,6 +9,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.SavedNamespace;
+import io.tidewater.core.format.record.SavedPrimaryKey;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
@@ -107,6 +108,7 @@ final class FirstStates {
                 definition.partitionBy(),
                 definition.folderSalt(),
                 SavedRules.of(definition.rules()),
+                SavedPrimaryKey.of(definition.primaryKey()),
                 tablet.index() == 0 ? home : null,
                 tablet.streams(),
                 List.of(),

@@ -82,7 +82,8 @@ final class NewCluster {
     TableDefinition renew(TableDefinition old) {
         String id = hashOf(first.id() + "/" + old.name() + "/" + old.id()).toString();
         return new TableDefinition(old.name(), id, old.tablets(), old.schemas(), old.partitionBy())
-                .withRules(old.rules());
+                .withRules(old.rules())
+                .withPrimaryKey(old.primaryKey());
     }
 
     ShardId shardOf(TableName table, int tablet) {

@@ -3,6 +3,7 @@ package io.tidewater.core.format.record;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ public record SavedDefinition(
         List<Schema> schemas,
         List<String> partitionBy,
         @Nullable Integer folderSalt,
-        @Nullable SavedRules rules) {
+        @Nullable SavedRules rules,
+        @Since(5) @Nullable SavedPrimaryKey primaryKey) {
     public static SavedDefinition of(TableDefinition table) {
         return new SavedDefinition(
                 table.name(),
@@ -23,10 +25,19 @@ public record SavedDefinition(
                 table.schemas(),
                 table.partitionBy(),
                 table.folderSalt(),
-                SavedRules.of(table.rules()));
+                SavedRules.of(table.rules()),
+                SavedPrimaryKey.of(table.primaryKey()));
     }
 
     public TableDefinition restore() {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, SavedRules.restore(rules));
+        return new TableDefinition(
+                name,
+                id,
+                tablets,
+                schemas,
+                partitionBy,
+                folderSalt,
+                SavedRules.restore(rules),
+                SavedPrimaryKey.restore(primaryKey));
     }
 }

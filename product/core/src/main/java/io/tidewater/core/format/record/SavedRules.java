@@ -17,7 +17,8 @@ public record SavedRules(
         boolean gainsColumns,
         @Nullable SavedRetention retention,
         @Nullable SavedSorting sorting,
-        @Since(4) @Nullable String restoring) {
+        @Since(4) @Nullable String restoring,
+        @Since(5) @Nullable Long keepDeletesMillis) {
     public record SavedSortKey(int fieldId, boolean descending) {}
 
     public record SavedSorting(int id, List<SavedSortKey> keys) {
@@ -80,7 +81,8 @@ public record SavedRules(
                                         rules.retention().fieldId(),
                                         rules.retention().keepMillis()),
                         SavedSorting.of(rules.sorting()),
-                        rules.restoring());
+                        rules.restoring(),
+                        rules.keepDeletesMillis());
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -97,6 +99,7 @@ public record SavedRules(
                                 ? null
                                 : new Retention(saved.retention.fieldId, saved.retention.keepMillis),
                         SavedSorting.restore(saved.sorting),
-                        saved.restoring);
+                        saved.restoring,
+                        saved.keepDeletesMillis);
     }
 }

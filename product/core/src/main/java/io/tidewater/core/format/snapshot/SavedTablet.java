@@ -7,6 +7,7 @@ import io.tidewater.core.format.Since;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedPrimaryKey;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
 import java.util.List;
@@ -26,6 +27,7 @@ public record SavedTablet(
         List<String> partitionBy,
         @Nullable Integer folderSalt,
         @Nullable SavedRules rules,
+        @Since(5) @Nullable SavedPrimaryKey primaryKey,
         @Nullable SavedHome home,
         List<StreamEntry> streams,
         List<FormerWriter> formerWriters,
@@ -81,6 +83,7 @@ public record SavedTablet(
                 partitionBy,
                 folderSalt,
                 rules,
+                primaryKey,
                 home,
                 streams,
                 formerWriters,

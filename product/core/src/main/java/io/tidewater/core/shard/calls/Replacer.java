@@ -136,6 +136,12 @@ public final class Replacer {
     }
 
     private static void requireRight(Tablet home, Call.CommitParts call) {
+        if (home.definition().primaryKey() != null) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    call.table()
+                            + " has a primary key, so a commit cannot replace its rows by a filter, and nothing was stored. Append the new rows, and delete the keys that are to go");
+        }
         if (call.needsPermit() && !home.definition().rules().writersMayReplace()) {
             throw new TidewaterException(
                     ErrorCode.FORBIDDEN,

@@ -23,6 +23,7 @@ import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.context.Replies;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.definition.DefinitionPropagator;
+import io.tidewater.core.shard.definition.KeyedTables;
 import io.tidewater.core.shard.definition.Reinstaller;
 import io.tidewater.core.shard.definition.Tombstones;
 import io.tidewater.core.shard.publish.Demands;
@@ -80,7 +81,11 @@ public final class TableCalls {
                 call.tablets(),
                 List.of(call.schema().validate()),
                 call.partitionBy());
-        TableDefinition first = plain.revised(rulesFor(call, plain));
+        TableDefinition first = (call.primaryKey() == null
+                        ? plain
+                        : KeyedTables.withKey(
+                                plain, call.primaryKey(), context.env().level().current()))
+                .revised(rulesFor(call, plain));
         List<SchemaStep> history = call.history();
         if (history != null) {
             history.forEach(step -> requireLevelFor(step.change()));

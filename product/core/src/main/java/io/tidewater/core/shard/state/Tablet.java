@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedKey;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.SavedPrimaryKey;
 import io.tidewater.core.format.record.SavedRules;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.TabletRef;
@@ -105,7 +106,8 @@ public final class Tablet {
                 saved.schemas().stream().map(allSchemas::get).toList(),
                 saved.partitionBy(),
                 saved.folderSalt(),
-                SavedRules.restore(saved.rules()));
+                SavedRules.restore(saved.rules()),
+                SavedPrimaryKey.restore(saved.primaryKey()));
         var generations = new Generations(
                 packReferences,
                 saved.retiredThrough(),
@@ -144,6 +146,7 @@ public final class Tablet {
                 definition.partitionBy(),
                 definition.folderSalt(),
                 SavedRules.of(definition.rules()),
+                SavedPrimaryKey.of(definition.primaryKey()),
                 home == null ? null : home.save(),
                 streams.entries(),
                 streams.formerWriters(),
