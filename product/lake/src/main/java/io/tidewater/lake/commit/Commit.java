@@ -15,6 +15,7 @@ import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
@@ -29,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
@@ -43,6 +45,7 @@ public final class Commit {
     private final List<Upload> uploads = new ArrayList<>();
     private final List<String> obsolete = new ArrayList<>();
     private List<Manifest> manifests;
+    private List<Manifest> deletes = List.of();
     private Map<String, String> properties;
     private Timeline timeline = Timeline.FIRST;
     private long removedRows;
@@ -95,6 +98,7 @@ public final class Commit {
                                         contents.map(Contents::manifests).orElse(List.of()),
                                         keyPrefix,
                                         nowMillis);
+                                commit.deletes = contents.map(Contents::deletes).orElse(List.of());
                                 commit.obsolete.add(parent.metadataKey());
                                 commit.timeline = parent.numbered(commit.parent.lastSequenceNumber());
                                 Version child = build.apply(commit);
@@ -159,14 +163,23 @@ public final class Commit {
         uploads.add(upload);
     }
 
+    /** Gives the next snapshot these manifests of delete files, in place of its parent's. */
+    public void replaceDeletes(List<Manifest> next) {
+        deletes = List.copyOf(next);
+    }
+
     /** Adds a snapshot of some of the parent's manifests and some new ones. */
     public void addSnapshot(long id, List<Manifest> kept, List<Manifest> added, Summary summary) {
         long sequence = sequence() + 1;
         long earlier = sequence() - parent.lastSequenceNumber();
         // Followers tell snapshots apart by their times.
         timestampMillis += earlier == 0 ? 0 : 1;
-        removedRows += Math.max(0, -summary.netAddedRows());
+        removedRows += summary.isDelete() ? parentSummary().visibleRows() - summary.visibleRows() : 0;
         Long parentId = snapshots.isEmpty() ? null : snapshots.getLast().snapshotId();
+        if (table.primaryKey() != null) {
+            CommitChecks.requireKeysAddUp(table.name(), parentSummary(), deletes, summary);
+            parentId = parentId == null ? null : SnapshotIds.unseenBefore(id);
+        }
         if (summary.isAppend()) {
             timeline = timeline.at(sequence);
         }
@@ -181,7 +194,14 @@ public final class Commit {
         Upload list = CheckedKeys.name(
                 keyPrefix + (earlier == 0 ? "l" : "l" + earlier),
                 ".list.avro",
-                ManifestLists.write(id, parentId, sequence, manifests));
+                ManifestLists.write(
+                        id,
+                        parentId,
+                        sequence,
+                        deletes.isEmpty()
+                                ? manifests
+                                : Stream.concat(manifests.stream(), deletes.stream())
+                                        .toList()));
         uploads.add(list);
         int schemaId = Math.max(table.schemaId(), parent.currentSchemaId());
         Summary marked = StaleManifests.mislead(false, manifests, table) ? summary.asOutdated() : summary;
@@ -235,7 +255,7 @@ public final class Commit {
                 ".metadata.json",
                 CommitChecks.readableJson(table.name(), next));
         uploads.add(metadata);
-        cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
+        cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests), deletes));
         BaseTable base = snapshots.isEmpty()
                 ? new BaseTable(metadata.key(), null, null, wantsMaintenance)
                 : new BaseTable(

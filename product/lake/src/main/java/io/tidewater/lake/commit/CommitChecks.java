@@ -29,7 +29,7 @@ public final class CommitChecks {
                     "it should change by %d rows and %d files, but its manifests change by %d and %d"
                             .formatted(summary.netAddedRows(), summary.netAddedFiles(), rows, files));
         }
-        if ((rows > 0 && !summary.isAppend()) || (rows < 0 && !summary.isDelete())) {
+        if ((rows > 0 && !summary.isAppend()) || (rows < 0 && !summary.isDelete() && !summary.isKeyed())) {
             throw refusal(table, "its rows change by " + rows + ", which its kind of snapshot does not allow");
         }
         var listed = new HashSet<String>();
@@ -54,6 +54,21 @@ public final class CommitChecks {
             throw refusal(table, "its metadata cannot be read back: " + e.getCause());
         }
         return json;
+    }
+
+    /** In a table with a primary key a rewrite may drop stored rows, but none that a reader gets (rule K5). */
+    static void requireKeysAddUp(TableName table, Summary parent, List<Manifest> deletes, Summary summary) {
+        Summary.Hidden hidden = summary.hidden();
+        if (!summary.isKeyed()
+                || hidden.files() != sum(deletes, Manifest::files)
+                || hidden.rows() != sum(deletes, Manifest::rows)) {
+            throw refusal(table, "its delete manifests do not add up to its summary");
+        }
+        long change = summary.visibleRows() - parent.visibleRows();
+        if (!summary.isAppend() && (change > 0 || (change < 0 && !summary.isDelete()))) {
+            throw refusal(
+                    table, "its standing rows change by " + change + ", which its kind of snapshot does not allow");
+        }
     }
 
     private static void requireShort(TableName table, Map<String, String> values) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /**
  * What a commit needs of its parent, by metadata key. A key only ever has one content, so nothing here goes stale,
@@ -35,7 +36,16 @@ public final class VersionCache {
     private final Map<String, CompletableFuture<Contents>> loading = new ConcurrentHashMap<>();
 
     /** The metadata stays as bytes: parsed, it takes several times the heap, and the catalog wants the bytes. */
-    public record Contents(String metadataKey, byte[] json, List<Manifest> manifests) {
+    public record Contents(String metadataKey, byte[] json, List<Manifest> manifests, List<Manifest> deletes) {
+        /** Parts a manifest list into the manifests of data files, and those of delete files. */
+        public static Contents of(String metadataKey, byte[] json, List<Manifest> listed) {
+            Map<Boolean, List<Manifest>> parts = listed.stream()
+                    .collect(Collectors.partitioningBy(
+                            manifest -> manifest.is(Manifest.Kind.DELETES), Collectors.toUnmodifiableList()));
+            return new Contents(
+                    metadataKey, json, parts.getOrDefault(false, List.of()), parts.getOrDefault(true, List.of()));
+        }
+
         public Metadata parseMetadata() {
             return Metadata.parse(metadataKey, json);
         }
@@ -91,7 +101,7 @@ public final class VersionCache {
                 ? CompletableFuture.completedFuture(List.of())
                 : store.fetch(listKey).thenApplyAsync(ManifestLists::read, executor);
         return json.thenCombine(manifests, (bytes, list) -> {
-            var contents = new Contents(key, bytes, list);
+            var contents = Contents.of(key, bytes, list);
             add(contents);
             keepBriefly(key);
             return contents;

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -41,6 +42,9 @@ public record ListedStatistics(
                 copyOf(file.nanValueCounts()),
                 copyOf(file.lowerBounds()),
                 copyOf(file.upperBounds()));
+        if (file.content() != FileContent.DATA) {
+            return listed;
+        }
         Map<Integer, Long> values = Objects.requireNonNullElse(file.valueCounts(), Map.of());
         // Spark and Polars put NaN above every number, yet their planners skip a file of only NaNs for x > 5.
         listed.nanCounts.entrySet().removeIf(count -> count.getValue().equals(values.get(count.getKey())));

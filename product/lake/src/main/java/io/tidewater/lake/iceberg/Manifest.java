@@ -4,7 +4,7 @@ import java.util.List;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 
-/** One entry of a manifest list. Tidewater's tables have no delete files. */
+/** One entry of a manifest list. */
 public record Manifest(
         String path,
         long length,
@@ -32,7 +32,9 @@ public record Manifest(
         /** Holds small files that the working manifest had no room for, until more of their partitions' have gathered. */
         SHELF(".shelf.avro"),
         /** Left alone, with its files, until the schema changes. */
-        SETTLED(".settled.avro");
+        SETTLED(".settled.avro"),
+        /** Lists all the {@linkplain DeleteEntry delete files} of one partition spec. The other kinds list data files. */
+        DELETES(".deletes.avro");
 
         final String extension;
 
@@ -77,7 +79,7 @@ public record Manifest(
 
     @Override
     public ManifestContent content() {
-        return ManifestContent.DATA;
+        return is(Kind.DELETES) ? ManifestContent.DELETES : ManifestContent.DATA;
     }
 
     @Override

@@ -26,6 +26,11 @@ final class ManifestFormat {
     private final Map<String, String> header;
 
     ManifestFormat(PartitionSpec spec) {
+        this(spec, "data");
+    }
+
+    /** @param content {@code data} or {@code deletes} */
+    ManifestFormat(PartitionSpec spec, String content) {
         schema = spec.schema();
         var partition = StructType.of(spec.partitionType().fields().stream()
                 .map(field -> optional(field.fieldId(), AvroFormat.validName(field.name()), field.type()))
@@ -60,7 +65,7 @@ final class ManifestFormat {
                                 .get("fields")
                                 .toString(),
                 "partition-spec-id", Integer.toString(spec.specId()),
-                "content", "data");
+                "content", content);
     }
 
     byte[] write(Iterator<ManifestEntry> entries) {

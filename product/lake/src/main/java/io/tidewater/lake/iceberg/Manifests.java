@@ -40,6 +40,9 @@ public final class Manifests {
     private final LoadingCache<PartitionSpec, ManifestFormat> formats =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(ManifestFormat::new);
 
+    private final LoadingCache<PartitionSpec, ManifestFormat> deleteFormats =
+            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(spec -> new ManifestFormat(spec, "deletes"));
+
     /** A manifest that no snapshot holds yet. */
     public record Written(Manifest manifest, Upload upload) {}
 
@@ -105,7 +108,9 @@ public final class Manifests {
             entries.add(entry.withoutStatistics());
             return entry;
         });
-        byte[] bytes = formats.get(spec).write(noted);
+        byte[] bytes = (kind == Manifest.Kind.DELETES ? deleteFormats : formats)
+                .get(spec)
+                .write(noted);
         int[] orders = entries.stream()
                 .filter(entry -> entry.status() != Status.DELETED)
                 .mapToInt(entry -> SortMarks.in(entry.file().location()))

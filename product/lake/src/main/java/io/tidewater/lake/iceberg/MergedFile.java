@@ -4,13 +4,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.StructLike;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A data file as a manifest would list it. Iceberg's own builder derives and prints an Avro schema of the partition for
+ * A data file or a delete file as a manifest would list it. Iceberg's own builder derives and prints an Avro schema of the partition for
  * every file, which takes longer than the rest of a commit.
  *
  * @param dataSequenceNumber absent until a version holds it
@@ -27,6 +28,11 @@ record MergedFile(
     @Override
     public @Nullable Long pos() {
         return null;
+    }
+
+    @Override
+    public FileContent content() {
+        return path.endsWith(DeleteEntry.EXTENSION) ? FileContent.POSITION_DELETES : FileContent.DATA;
     }
 
     @Override

@@ -47,6 +47,14 @@ public final class SnapshotIds {
         return snapshotId ^ (REWRITE_BIT >> 2);
     }
 
+    /**
+     * A parent that no snapshot is, for a snapshot of a table with a primary key. Spark's incremental scan passes over such snapshots in
+     * silence, since they are overwrites. It fails if it cannot walk back to its start, and this sees to that.
+     */
+    public static long unseenBefore(long snapshotId) {
+        return snapshotId ^ (REWRITE_BIT >> 3);
+    }
+
     private static long at(Metadata table, long sequenceNumber, long nowMillis) {
         String commit = table.tableUuid() + "/" + table.currentSnapshotId() + "/" + nowMillis;
         long hash = UUID.nameUUIDFromBytes(commit.getBytes(UTF_8)).getMostSignificantBits() >>> Integer.SIZE;

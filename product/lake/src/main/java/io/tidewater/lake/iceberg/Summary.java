@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,25 @@ public record Summary(Map<String, String> entries) {
 
     /** Marks a snapshot with files that PyIceberg misreads in the snapshot's own schema. */
     private static final String OUTDATED = "tidewater.outdated";
+
+    /** How many of the stored rows another row of their key stands in place of. Only a table with a primary key has it. */
+    private static final String SUPERSEDED = "tidewater.superseded-records";
+
+    /** How many of the standing rows say that their key is deleted. */
+    private static final String MARKERS = "tidewater.marker-records";
+
+    /** An amount of delete files, and the rows that they hide. */
+    public record Hidden(long files, long superseded, long markers) {
+        public static final Hidden NONE = new Hidden(0, 0, 0);
+
+        public Hidden plus(DeleteEntry.Counts file) {
+            return new Hidden(files + 1, superseded + file.superseded(), markers + file.markers());
+        }
+
+        public long rows() {
+            return superseded + markers;
+        }
+    }
 
     /** An amount of data files. */
     public record Amount(long files, long rows, long bytes) {
@@ -129,9 +149,13 @@ public record Summary(Map<String, String> entries) {
         child.put("total-records", Long.toString(total.rows + added.rows - removed.rows));
         child.put("total-files-size", Long.toString(total.bytes + added.bytes - removed.bytes));
         // Engines trust the row total only when they are told that there are no deletes.
-        child.put("total-delete-files", "0");
-        child.put("total-position-deletes", "0");
+        child.put("total-delete-files", entries.getOrDefault("total-delete-files", "0"));
+        child.put("total-position-deletes", entries.getOrDefault("total-position-deletes", "0"));
         child.put("total-equality-deletes", "0");
+        if (entries.containsKey(SUPERSEDED)) {
+            child.put(SUPERSEDED, entries.get(SUPERSEDED));
+            child.put(MARKERS, entries.get(MARKERS));
+        }
         if (entries.containsKey(TOTAL_REMOVED)) {
             child.put(TOTAL_REMOVED, entries.get(TOTAL_REMOVED));
         }
@@ -141,6 +165,44 @@ public record Summary(Map<String, String> entries) {
                         .map(tablet -> tablet.getKey() + ":" + tablet.getValue())
                         .collect(joining(",")));
         return child;
+    }
+
+    /**
+     * This snapshot in a table with a primary key, where it also adds and removes delete files. New rows may take the place of
+     * others there, so Iceberg calls an append an {@code overwrite}.
+     *
+     * @param total all the delete files that it has
+     * @param replacedKeys the delete files and their manifests that it no longer reaches
+     */
+    public Summary hiding(Hidden total, Hidden added, Hidden removed, List<String> replacedKeys) {
+        var all = new LinkedHashMap<>(entries);
+        all.replace("operation", "append", "overwrite");
+        all.put("added-delete-files", Long.toString(added.files));
+        all.put("added-position-deletes", Long.toString(added.rows()));
+        all.put("removed-delete-files", Long.toString(removed.files));
+        all.put("removed-position-deletes", Long.toString(removed.rows()));
+        all.put("total-delete-files", Long.toString(total.files));
+        all.put("total-position-deletes", Long.toString(total.rows()));
+        all.put(SUPERSEDED, Long.toString(total.superseded));
+        all.put(MARKERS, Long.toString(total.markers));
+        all.put(
+                REPLACED,
+                Stream.concat(replacedKeys().stream(), replacedKeys.stream()).collect(joining(",")));
+        // A rewrite leaves superseded rows behind, and they too must be accounted for.
+        return new Summary(all).withTotalRemoved(totalRemoved() + (isAppend() || isDelete() ? 0 : -netAddedRows()));
+    }
+
+    public boolean isKeyed() {
+        return entries.containsKey(SUPERSEDED);
+    }
+
+    public Hidden hidden() {
+        return new Hidden(number("total-delete-files"), number(SUPERSEDED), number(MARKERS));
+    }
+
+    /** The rows that a reader gets. */
+    public long visibleRows() {
+        return number("total-records") - number("total-position-deletes");
     }
 
     /** What streaming readers need, and how far the snapshot reaches, for one that is kept only as history. */
@@ -169,8 +231,10 @@ public record Summary(Map<String, String> entries) {
         return entries.containsKey(OUTDATED);
     }
 
+    /** Whether it adds rows that writers sent. With a primary key that is an overwrite, but so is a {@link #squashed} snapshot. */
     public boolean isAppend() {
-        return "append".equals(entries.get("operation"));
+        String operation = entries.get("operation");
+        return "append".equals(operation) || ("overwrite".equals(operation) && entries.containsKey("added-records"));
     }
 
     public boolean isDelete() {
