@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import polars as pl
+import pytest
 import tidewater
 
 from frail import FrailCluster
@@ -146,6 +147,24 @@ def test_a_backup_of_a_running_job_restores_to_one_that_goes_on(frail: FrailClus
         with client.stream(INPUTS[0], "later") as stream:
             stream.append([{"id": -1}])
         assert_exact(client)
+
+
+def test_an_output_restored_from_before_the_job_was_deleted_is_refused(frail: FrailCluster) -> None:
+    def run() -> None:
+        with client.job("copy", inputs=[INPUTS[0]]) as job:
+            job.append("air.detail", [{"id": job.commits}])
+
+    frail.start_nodes()
+    with connect(frail) as client:
+        create_tables(client)
+        run()
+        frail.run("backup", "--to", VAULT)
+        client.delete_job("air.copy")
+        run()
+        client.drop_table("air.detail")
+        frail.run("restore", "--from", VAULT, "--table", "air.detail", "--as", "air.detail")
+        with pytest.raises(tidewater.TidewaterError, match="has other ones"):
+            run()
 
 
 def test_the_manuals_commands(frail: FrailCluster, tmp_path: Path) -> None:

@@ -377,23 +377,27 @@ def test_once_skips_the_replay_of_a_named_batch_whatever_its_rows(
     assert len(client.list_transactions("web.named")) == 1
 
 
+@pytest.mark.parametrize("thread", ["own", "other"])
 def test_once_refuses_a_second_write_under_a_named_batchs_text(
-    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, thread: str
 ) -> None:
-    secured.create("web.named_twice", "id long")
+    secured.create(table := f"web.named_twice_{thread}", "id long")
     folder = str(tmp_path / "checkpoint")
 
     def store(_: DataFrame, batch: int) -> None:
         named: dict[str, Any] = {"once": f"clicks-{batch}", "batch-id": batch, "checkpoint-folder": folder}
         for row in (0, 0, 1):
-            write(spark.range(row, row + 1), **named).save("web.named_twice")
+            save = write(spark.range(row, row + 1), **named).save
+            with ThreadPoolExecutor() as pool:
+                save(table) if thread == "own" else pool.submit(save, table).result()
 
     with pytest.raises(StreamingQueryException, match=OTHER_ROWS):
         run_new_query(spark, tmp_path, store)
 
-    # In another run of the query, the batch is a replay.
-    run_new_query(spark, tmp_path, store)
-    assert ids_of(client, "web.named_twice") == [0]
+    # In another run of the query the first write is a replay, and the last is still a second write.
+    with pytest.raises(StreamingQueryException, match=OTHER_ROWS):
+        run_new_query(spark, tmp_path, store)
+    assert ids_of(client, table) == [0]
 
 
 def run_new_query(

@@ -2,9 +2,10 @@
 
 import sys
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+import duckdb
 import pytest
 
 import tidewater
@@ -119,6 +120,27 @@ def test_a_read_that_broke_off_counts_only_once_it_is_repeated(line: Pipeline, m
         assert read_in_vain(job).count() == 1
     with line.open() as job:
         job.append(line["x"], read_in_vain(job))
+    assert line.outputs() == [[1], []]
+
+
+def fail_in_duckdb(rows: tidewater.Scan) -> None:
+    with pytest.raises(duckdb.Error):
+        rows.to_duckdb().project("error('no')").fetchall()
+
+
+@pytest.mark.parametrize("use", [id, tidewater.Scan.count, tidewater.Scan.to_reader, fail_in_duckdb])
+def test_a_run_cannot_commit_past_rows_that_it_has_not_read(
+    line: Pipeline, use: Callable[[tidewater.Scan], object]
+) -> None:
+    with pytest.raises(TidewaterError, match="mark_read"), line.open() as job:
+        use(job.new_rows(line["a"]))
+    with line.open() as job:
+        job.append(line["x"], job.new_rows(line["a"]).to_duckdb())
+        job.new_rows(line["b"])
+        job.mark_read(line["b"])
+    with line.open() as job:
+        job.new_rows(line["a"])
+    line.run()
     assert line.outputs() == [[1], []]
 
 

@@ -110,6 +110,34 @@ def test_a_glance_between_commits_does_not_pass_for_reading_the_next_day(
     assert ids(tw, table) == [2, 3, 5]
 
 
+@pytest.mark.parametrize("way", READS)
+def test_a_read_between_commits_does_not_pass_for_what_the_next_day_was_made_from(
+    tw: tidewater.Client, table: str, way: str
+) -> None:
+    with tw.transaction(table, "days") as out:
+        for each in range(3):
+            READS[way](tw, table)
+            out.append([{"id": each, "day": "mon"}])
+            out.commit(replace=MONDAY)
+        send(tw, table, "tue", 5)
+        tw.checkpoint(table)
+        READS[way](tw, table)
+        with pytest.raises(TidewaterError, match="give read="):
+            out.commit(replace="day = 'tue'")
+    assert ids(tw, table) == [2, 3, 5]
+
+
+def test_versions_of_unknown_age_need_the_jobs_word(tw: tidewater.Client, table: str) -> None:
+    old = tw.checkpoint(table).pinned_name
+    send(tw, table, "mon", 4)
+    with tw.transaction(table, "dedupe") as out:
+        tw.scan(tw.checkpoint(table).pinned_name).count()
+        tw.scan(old).to_arrow()
+        with pytest.raises(TidewaterError, match="give read="):
+            out.commit(replace=MONDAY)
+    assert ids(tw, table) == [1, 2, 2, 3, 4]
+
+
 def test_the_oldest_receipt_counts_though_a_newer_one_was_used_first(tw: tidewater.Client, table: str) -> None:
     old = tw.checkpoint(table)
     send(tw, table, "mon", 4)

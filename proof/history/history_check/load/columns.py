@@ -2,6 +2,7 @@
 
 import base64
 import random
+import re
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -39,6 +40,14 @@ def _real(type_name: str) -> float | str:
 def _decimal(type_name: str) -> str:
     digits = int(type_name.removeprefix("decimal(").partition(",")[0])
     return f"{random.choice(['', '-'])}{random.randrange(1, 10 ** (digits - 2))}.{random.randrange(100):02}"
+
+
+def _base64_unlike_hexadecimal() -> str:
+    """A node refuses a lone value that may be either."""
+    while True:
+        text = base64.b64encode(random.randbytes(random.randrange(20))).decode()
+        if not re.fullmatch("(0[xX])?[0-9a-fA-F]+", text):
+            return text
 
 
 def _instant() -> datetime:
@@ -91,7 +100,7 @@ KINDS = {
     ),
     "bytes": Kind(
         lambda _: "binary",
-        lambda _: base64.b64encode(random.randbytes(random.randrange(20))).decode(),
+        lambda _: _base64_unlike_hexadecimal(),
         lambda value: base64.b64decode(value) if isinstance(value, str) else value,
     ),
     "key": Kind(lambda _: "uuid", lambda _: str(uuid.uuid4()), str),

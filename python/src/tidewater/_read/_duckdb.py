@@ -22,7 +22,7 @@ from .._net._session import Session
 from .._net._store import FileSource, Unfetched
 from . import _parquet
 from ._pages import Chunk, chunks_of
-from ._readers import in_duckdb, quoted
+from ._readers import LastRead, in_duckdb, quoted
 from ._response import MAGIC, Frames, Part
 from ._scan import Reading
 
@@ -35,14 +35,14 @@ _PADDING_BYTES = 256 << 10
 
 
 def relation_of(
-    session: Session, table: str, request: Message, connection: duckdb.DuckDBPyConnection | None
+    session: Session, table: str, request: Message, connection: duckdb.DuckDBPyConnection | None, last_read: LastRead
 ) -> duckdb.DuckDBPyRelation:
     reading = Reading(session, table, request, _suits_duckdb)
     disk, names, batches, position = _Disk(), [], [], 0
     files: list[_File] = []
     for item in reading:
         if isinstance(item, Part):
-            files.append(_File(session, disk, item, partial(reading.part_at, position)))
+            files.append(_File(session, disk, item, partial(reading.part_at, position), last_read))
             names.append(f"{_PROTOCOL}://{uuid4().hex}")
             _files[names[-1]] = files[-1]
         else:
@@ -98,11 +98,14 @@ class _Disk:
 class _File:
     """A part's file. Each column chunk is fetched and checked once, when it is first read. Thread-safe."""
 
-    def __init__(self, session: Session, disk: _Disk, part: Part, again: Callable[[FileSource], Part]) -> None:
+    def __init__(
+        self, session: Session, disk: _Disk, part: Part, again: Callable[[FileSource], Part], last_read: LastRead
+    ) -> None:
         self.size = part.size + _PADDING_BYTES
         self._session = session
         self._disk = disk
         self._again = again
+        self._last_read = last_read
         self._lock = threading.Lock()
         self._start = disk.reserve(self.size)
         self._chunks = _chunks_in(part)
@@ -116,7 +119,7 @@ class _File:
         self._session.check_may_wait()
         first = bisect_right(self._chunks, start, key=lambda chunk: chunk.stop)
         last = bisect_right(self._chunks, end - 1, key=lambda chunk: chunk.start)
-        with self._lock:
+        with self._lock, self._last_read:
             if wanted := sorted(self._unread.intersection(range(first, last))):
                 self._load(self._chunks[wanted[0] : wanted[-1] + 1])
                 self._unread.difference_update(wanted)

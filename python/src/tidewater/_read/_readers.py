@@ -37,10 +37,14 @@ def quoted(schema: pa.Schema) -> list[str]:
 
 
 class LastRead:
-    """Whether a scan's last read has failed. A job must not then count the scan's rows as read."""
+    """How far a scan has been read, which tells a job whether it may move past the scan's rows.
+
+    `failed` is about the last read. `ended` says that some read has given its last row, and `in_duckdb` that DuckDB has
+    been given the rows to read as it needs them.
+    """
 
     def __init__(self) -> None:
-        self.failed = False
+        self.failed = self.ended = self.in_duckdb = False
 
     def begun(self) -> Self:
         self.failed = False
@@ -91,6 +95,7 @@ class AllOrFailure:
             self._failure = failure
             raise
         self._failure = None
+        self._last_read.ended |= batch is None
         return batch
 
 

@@ -80,7 +80,7 @@ class Scan:
             else:
                 reply = session.run_after_queued([table], lambda: Checkpoints(session.router).checkpoint(table))
             pinned_name = _pinned_name(table, reply["metadata_location"])
-            session.reads.note(table, Read(pinned_name, reply["position"], glance))
+            session.reads.note(table, Read(pinned_name, reply["position"], glance, taken_now=True))
         return session
 
     def to_reader(self) -> pa.RecordBatchReader:
@@ -130,7 +130,9 @@ class Scan:
             from ._duckdb import relation_of
 
             with self._last_read.begun():
-                return relation_of(self._note_read(), self.table, self.request, connection)
+                relation = relation_of(self._note_read(), self.table, self.request, connection, self._last_read)
+            self._last_read.in_duckdb = True
+            return relation
         return in_duckdb(self.to_arrow(), connection)
 
     def count(self) -> int:
@@ -182,7 +184,7 @@ class Receipt:
             receipt["position"],
             session,
         )
-        session().reads.note(made.table, Read(made.pinned_name, made.position))
+        session().reads.note(made.table, Read(made.pinned_name, made.position, taken_now=True))
         return made
 
     @property

@@ -105,7 +105,8 @@ class Job:
         self._token: int = opened["token"]
         self._receipts = {receipt.table: receipt for receipt in receipts}
         self._new_part = new_part
-        self._read: dict[str, Scan] = {}
+        # For each input that the commit moves on, the scans of its new rows by their filters.
+        self._read: dict[str, dict[str | None, list[Scan]]] = {}
         self._own: dict[str, PartWriter] = {}
         self._parts: dict[str, list[Part]] = {}
         self._ended = False
@@ -133,14 +134,20 @@ class Job:
     ) -> Scan:
         """The input's rows that no earlier commit has read. Those that `where` leaves out count as read too.
 
-        The commit moves on only the inputs for which this was called. It is refused if reading one of them has failed,
-        unless the rows were then read again.
+        The commit moves on only the inputs for which this was called. It is refused unless their rows have been read
+        to the end, or marked as read.
         """
         receipt, since = self.receipt(table), self._state.inputs.get(table)
         rows = receipt.scan(columns, where=where, since=since, include_replacements=include_replacements)
         with self._step("a read has failed"):
-            self._read[table] = rows
+            self._read.setdefault(table, {}).setdefault(where, []).append(rows)
         return rows
+
+    def mark_read(self, table: str) -> None:
+        """Says that the job is done with this input's new rows, so the commit moves past them, read or not."""
+        self.receipt(table)
+        with self._step("a read has failed"):
+            self._read[table] = {}
 
     def append(self, table: str, rows: Rows | Iterable[ArrowStream]) -> None:
         """Adds any number of rows to the commit. A reader or a generator is read a little at a time.
@@ -151,6 +158,7 @@ class Job:
             if table not in self._own:
                 self._own[table] = self._new_part(table)
             self._own[table].append(rows)
+            self._note_output()
 
     def append_parts(self, table: str, parts: Iterable[str]) -> None:
         """Adds the parts that `stage` gave, in any process."""
@@ -158,6 +166,28 @@ class Job:
             self._parts.setdefault(table, []).extend(
                 [Part.parse(text) for text in ([parts] if isinstance(parts, str) else parts)]
             )
+            self._note_output()
+
+    def _note_output(self) -> None:
+        """Nothing shows when DuckDB has read all that it needs, except that the job goes on to store a result."""
+        for scans in self._scans():
+            for scan in scans:
+                scan._last_read.ended |= scan._last_read.in_duckdb
+
+    def _scans(self) -> list[list[Scan]]:
+        return [scans for by_filter in self._read.values() for scans in by_filter.values()]
+
+    def _refuse_if_unread(self, scans: list[Scan]) -> None:
+        """Takes the scans of one input with one filter, any of which may stand for the others."""
+        table = scans[-1].table.partition("@")[0]
+        if scans[-1]._last_read.failed:
+            why = f"reading {table} has failed, and a commit would skip its rows for good. Run it again"
+        elif not any(scan._last_read.ended for scan in scans) and scans[-1].count():
+            why = f"it has not read all the new rows of {table}, and a commit would skip them for good"
+            why += ". Read them to the end, or call mark_read"
+        else:
+            return
+        raise TidewaterError(ErrorCode.BAD_REQUEST, f"{self} stored nothing: {why}")
 
     def commit(self) -> int:
         """Ends the run, and returns the commit's number once every output has it.
@@ -166,10 +196,8 @@ class Job:
         """
         with self._step("its commit has not succeeded"):
             self._ended = True
-            for table, rows in self._read.items():
-                if rows._last_read.failed:
-                    why = f"reading {table} has failed, and a commit would skip its rows for good"
-                    raise TidewaterError(ErrorCode.BAD_REQUEST, f"{self} stored nothing: {why}. Run it again")
+            for scans in self._scans():
+                self._refuse_if_unread(scans)
             for writer in self._own.values():
                 writer.send_held()
             for table, writer in self._own.items():

@@ -4,7 +4,7 @@ A replacement is then checked against that, so that it removes no row which its 
 """
 
 import threading
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from weakref import WeakSet
 
 
@@ -12,45 +12,74 @@ from weakref import WeakSet
 class Read:
     """A receipt that the client has used. `position` is None if it was given only the pinned name.
 
-    A `glance` is a count or a scan with a limit, such as a job makes to report its progress.
+    A `glance` is a count or a scan with a limit, such as a job makes to report its progress. A receipt that
+    was `taken_now` is no older than any that was used before.
     """
 
     pinned_name: str
     position: str | None
     glance: bool = False
+    taken_now: bool = False
 
-    def is_older_than(self, other: "Read") -> bool:
-        if self.position is None or other.position is None:
-            return False
-        return int(self.position.partition("-")[0]) < int(other.position.partition("-")[0])
+
+@dataclass(eq=False)
+class Oldest:
+    """The oldest of some reads. It is `in_doubt` if one is known only by its name, and so cannot be placed."""
+
+    read: Read | None = None
+    in_doubt: bool = False
+
+    def note(self, read: Read) -> None:
+        if self.read is None:
+            self.read = read
+        elif read.pinned_name == self.read.pinned_name:
+            return
+        elif read.position is None or self.read.position is None:
+            self.in_doubt |= not read.taken_now
+        elif _number_in(read.position) < _number_in(self.read.position):
+            self.read = read
+
+
+def _number_in(position: str) -> int:
+    return int(position.partition("-")[0])
 
 
 @dataclass(eq=False)
 class Watch:
-    """The read that a transaction's next commit rests on. It is `fresh` if it was made since the last commit."""
+    """What one transaction has read.
+
+    Nothing says which read a commit was made from, so the oldest counts. The exception is a filter that the transaction
+    has replaced already. Earlier reads show rows that are gone, so the oldest read since that commit counts.
+    """
 
     table: str
-    read: Read | None = None
-    fresh: bool = False
+    _ever: Oldest = field(default_factory=Oldest)
+    _since_replacing: dict[str, Oldest] = field(default_factory=dict)
+    _positions: dict[str, str] = field(default_factory=dict)
+    _has_whole_read: bool = False
 
-    def for_commit(self) -> str | None:
-        """Until the job reads again, it still works from the same rows."""
-        self.fresh = False
-        return None if self.read is None else self.read.pinned_name
+    def for_replacing(self, where: str) -> Oldest:
+        since = self._since_replacing.get(where)
+        return self._ever if since is None or since.read is None else since
+
+    def replaced(self, where: str) -> None:
+        self._since_replacing[where] = Oldest()
 
     def wants(self, glance: bool) -> bool:
-        """A glance never takes the place of a whole read, whose rows the job may still be working from."""
-        if self.read is None:
-            return True
-        return not self.fresh if glance == self.read.glance else self.read.glance
+        return any(oldest.read is None for oldest in self._affected_by(glance))
 
     def note(self, read: Read) -> None:
-        """Of the reads between two commits, the one with the oldest receipt counts."""
-        if self.read is not None and self.fresh:
-            oldest = read if read.is_older_than(self.read) else self.read
-            self.read = replace(oldest, glance=read.glance and self.read.glance)
-        elif self.wants(read.glance):
-            self.read, self.fresh = read, True
+        if read.position is None:
+            read = replace(read, position=self._positions.get(read.pinned_name))
+        else:
+            self._positions[read.pinned_name] = read.position
+        for oldest in self._affected_by(read.glance):
+            oldest.note(read)
+        self._has_whole_read |= not read.glance
+
+    def _affected_by(self, glance: bool) -> list[Oldest]:
+        """A glance never takes the place of a whole read, whose rows the job may still be working from."""
+        return [self._ever] if glance and self._has_whole_read else [self._ever, *self._since_replacing.values()]
 
 
 class OwnReads:

@@ -133,8 +133,8 @@ class Transaction:
         rows must pass it.
 
         `read` is the receipt that the job read those rows from, or its pinned name. If they have changed since, the
-        commit raises `rows_changed`. It defaults to what this client has read of the table since the transaction was
-        opened. With `read=False`, the commit replaces whatever rows pass the filter.
+        commit raises `rows_changed`. It defaults to the oldest version that this client has read since the transaction
+        was opened. With `read=False`, the commit replaces whatever rows pass the filter.
         """
         check_cursor(cursor)
         if replace is not None:
@@ -151,15 +151,33 @@ class Transaction:
             own = self._begin("its last commit has not succeeded")
             self._rows = self._new_part()
             call = self._call_to_commit(own, named, cursor, replace)
-            noted = self._reads.for_commit()
-            version = noted if read is None else read.pinned_name if isinstance(read, Receipt) else read
-            if replace is not None and isinstance(version, str):
-                call = {"op": "commit_if_unchanged", "commit": call, "read": version}
-            start(self._session, call)()
+            if replace is None:
+                start(self._session, call)()
+            else:
+                self._replace(call, replace, read)
             self._commits += 1
             self._cursor = self._cursor if cursor is None else cursor
             self._unfinished = None
             return self._commits
+
+    def _replace(self, call: Message, where: str, read: Receipt | str | Literal[False] | None) -> None:
+        version = read.pinned_name if isinstance(read, Receipt) else read
+        oldest = self._reads.for_replacing(where)
+        if read is None and oldest.read is not None:
+            if oldest.in_doubt:
+                why = f"{self} has read several versions, and cannot tell which is the oldest: {_GIVE_READ}"
+                raise TidewaterError(ErrorCode.BAD_REQUEST, why)
+            version = oldest.read.pinned_name
+        if isinstance(version, str):
+            call = {"op": "commit_if_unchanged", "commit": call, "read": version}
+        try:
+            start(self._session, call)()
+        except TidewaterError as refusal:
+            if read is not None or refusal.code not in (ErrorCode.ROWS_CHANGED, ErrorCode.BAD_POSITION):
+                raise
+            hint = f"The commit was checked against the transaction's oldest read. If it used a later one, {_GIVE_READ}"
+            raise TidewaterError(refusal.code, f"{refusal.message.rstrip('.')}. {hint}") from None
+        self._reads.replaced(where)
 
     def _call_to_commit(self, own: PartWriter, named: list[Part], cursor: str | None, replace: str | None) -> Message:
         number = self._commits + 1
@@ -231,4 +249,5 @@ class Transaction:
             self.abandon()
 
 
+_GIVE_READ = "give read= the receipt that the commit's rows were made from"
 _OF_ONE_PROCESS = "a transaction belongs to the process that opened it: have others call stage, and commit their parts"

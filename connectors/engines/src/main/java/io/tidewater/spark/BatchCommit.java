@@ -81,6 +81,9 @@ record BatchCommit(
         if (!evidence.showsRepeatOf(stored) && !write.skipsOtherRows()) {
             throw write.refusal(target, earlier);
         }
+        if (earlier.equals(note) && evidence.showsReplayOf(stored)) {
+            holder.commit(List.of(), note.addedTo(holder.cursor(), evidence.afterReplayOf(stored)), null);
+        }
         LOG.warn("{} already has the write \"{}\", so this one is not stored", target, write.text());
     }
 

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.StreamingQuery;
 
 /**
  * Tells a replay of a query's epoch from another epoch with the same number.
@@ -24,8 +27,7 @@ record EpochOrigin(String input, String folder) {
     static EpochOrigin read(String checkpointFolder, long epoch) {
         var path = new Path(checkpointFolder);
         try {
-            FileSystem files =
-                    path.getFileSystem(SparkSession.active().sessionState().newHadoopConf());
+            FileSystem files = filesOf(path);
             try (InputStream in = files.open(new Path(path, "offsets/" + epoch))) {
                 return new EpochOrigin(
                         digestOf(in.readAllBytes()),
@@ -37,6 +39,24 @@ record EpochOrigin(String input, String folder) {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** The query that is running with this checkpoint folder, if the default session has started it. */
+    static Optional<StreamingQuery> runningIn(String checkpointFolder) {
+        var path = new Path(checkpointFolder, "metadata");
+        try (InputStream in = filesOf(path).open(path)) {
+            String metadata = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+            SparkSession session = SparkSession.getDefaultSession().getOrElse(SparkSession::active);
+            return Stream.<StreamingQuery>of(session.streams().active())
+                    .filter(query -> metadata.contains(query.id().toString()))
+                    .findFirst();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static FileSystem filesOf(Path path) throws IOException {
+        return path.getFileSystem(SparkSession.active().sessionState().newHadoopConf());
     }
 
     private static String digestOf(byte[] bytes) {

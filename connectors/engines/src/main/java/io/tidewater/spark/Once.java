@@ -1,9 +1,11 @@
 package io.tidewater.spark;
 
 import io.tidewater.engine.Target;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.StructType;
@@ -16,18 +18,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batchId the micro-batch that the write is part of, if that is known. By itself it decides only where the text is noted
  * @param checkpointFolder the folder of that batch's query, if the caller has named it
+ * @param runId the caller's name for this run of the query, if it has given one
  * @param skipsOtherRows whether the text alone decides
  */
-record Once(String text, @Nullable String batchId, @Nullable String checkpointFolder, boolean skipsOtherRows) {
+record Once(
+        String text,
+        @Nullable String batchId,
+        @Nullable String checkpointFolder,
+        @Nullable String runId,
+        boolean skipsOtherRows) {
     private static final String ONCE = "once";
     private static final String BATCH_ID = "batch-id";
     private static final String FOLDER = "checkpoint-folder";
+    private static final String RUN_ID = "run-id";
     private static final String OTHER_ROWS = "other-rows";
 
     /** Spark sets it on the thread that runs a foreachBatch function. */
     private static final String BATCH_PROPERTY = "streaming.sql.batchId";
 
-    static final List<String> OPTIONS = List.of(ONCE, BATCH_ID, FOLDER, OTHER_ROWS);
+    static final List<String> OPTIONS = List.of(ONCE, BATCH_ID, FOLDER, RUN_ID, OTHER_ROWS);
 
     /** Gives null if the write has none of the options, and refuses any that do not go together. */
     static @Nullable Once of(Map<String, String> options) {
@@ -45,7 +54,9 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
             throw Target.refusal("the option " + OTHER_ROWS + " is fail or skip");
         }
         String batchId = options.get(BATCH_ID);
-        if (batchId == null && options.containsKey(FOLDER)) {
+        if (options.containsKey(RUN_ID) && !options.containsKey(FOLDER)) {
+            throw Target.refusal("the option " + RUN_ID + " needs the option " + FOLDER + " too");
+        } else if (batchId == null && options.containsKey(FOLDER)) {
             throw Target.refusal("the option " + FOLDER + " needs the option " + BATCH_ID + " too");
         } else if (batchId == null) {
             batchId = propertyOfThread(BATCH_PROPERTY);
@@ -53,7 +64,7 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
             throw Target.refusal("the option once must hold the number in " + BATCH_ID
                     + " apart from other digits, as in f\"clicks-{batch_id}\"");
         }
-        return new Once(text, batchId, options.get(FOLDER), otherRows.equals("skip"));
+        return new Once(text, batchId, options.get(FOLDER), options.get(RUN_ID), otherRows.equals("skip"));
     }
 
     /** Where the table will note that it has this write. */
@@ -66,7 +77,7 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
      *
      * @param rows a digest of the rows, which is all that release 0.4 stored
      * @param input a digest of the batch's input, if the caller has named the batch
-     * @param run tells one run of the query from the next, if the write is on the query's thread
+     * @param run tells one run of the query from the next, if that is known. It begins with who named it, and an equals sign
      */
     record Evidence(
             String rows,
@@ -79,10 +90,29 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
                     .toList();
         }
 
-        /** Spark replays a batch only in a new run. In the same run, other rows are a second write under one text. */
         boolean showsRepeatOf(List<String> stored) {
-            boolean isReplay = input != null && stored.contains(input) && (run == null || !stored.contains(run));
-            return isReplay || stored.contains(rows + "/" + columns) || stored.contains(rows);
+            return showsReplayOf(stored) || stored.contains(rows + "/" + columns) || stored.contains(rows);
+        }
+
+        /** Spark replays a batch only in a new run. In the same run, or an unknown one, other rows may be a second write under one text. */
+        boolean showsReplayOf(List<String> stored) {
+            return input != null
+                    && run != null
+                    && stored.contains(input)
+                    && !stored.contains(run)
+                    && stored.stream().anyMatch(this::isOfARun);
+        }
+
+        /** What the table keeps once this run has had its replay. A further write with the text is then in the same run. */
+        List<String> afterReplayOf(List<String> stored) {
+            return stored.stream()
+                    .map(word -> run != null && isOfARun(word) ? run : word)
+                    .toList();
+        }
+
+        /** Two names for a run can be compared only if both are Spark's, or both the caller's. */
+        private boolean isOfARun(String word) {
+            return run != null && word.startsWith(run.substring(0, run.indexOf('=') + 1));
         }
     }
 
@@ -92,13 +122,23 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
         if (checkpointFolder == null || batchId == null) {
             return new Evidence(rows, columns, null, null);
         }
-        // A query's thread has the run's id as its job group, unless the job has set a group of its own.
-        String group = propertyOfThread("spark.jobGroup.id");
-        boolean isRun =
-                batchId.equals(propertyOfThread(BATCH_PROPERTY)) && group != null && group.matches("[0-9a-f-]{36}");
         String input =
                 EpochOrigin.read(checkpointFolder, Long.parseLong(batchId)).input();
-        return new Evidence(rows, columns, input, isRun ? "run=" + group : null);
+        return new Evidence(rows, columns, input, runOfQuery(checkpointFolder, batchId));
+    }
+
+    private @Nullable String runOfQuery(String folder, String batch) {
+        if (runId != null) {
+            return "named=" + UUID.nameUUIDFromBytes(runId.getBytes(StandardCharsets.UTF_8));
+        }
+        // A query's thread has the run's id as its job group, unless the job has set a group of its own.
+        String group = propertyOfThread("spark.jobGroup.id");
+        if (batch.equals(propertyOfThread(BATCH_PROPERTY)) && group != null && group.matches("[0-9a-f-]{36}")) {
+            return "run=" + group;
+        }
+        return EpochOrigin.runningIn(folder)
+                .map(query -> "run=" + query.runId())
+                .orElse(null);
     }
 
     private static @Nullable String propertyOfThread(String name) {
@@ -111,6 +151,7 @@ record Once(String text, @Nullable String batchId, @Nullable String checkpointFo
                 + " them too, give each write its own text, or delete the transaction " + earlier.name()
                 + ". To leave them out, set"
                 + " the option " + OTHER_ROWS + " to skip. In foreachBatch, set " + FOLDER + " and " + BATCH_ID
-                + " instead, so that only a replay of a batch is left out");
+                + " instead, so that only a replay of a batch is left out. Under Spark Connect, set " + RUN_ID
+                + " too");
     }
 }

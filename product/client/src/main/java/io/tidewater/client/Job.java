@@ -33,13 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class Job implements AutoCloseable {
     private final Tidewater client;
     private final JobRun run;
-    private final Map<TableName, Scan> read = new LinkedHashMap<>();
+    private final Map<TableName, Map<String, NewRows>> read = new LinkedHashMap<>();
     private final Map<TableName, StagedPart> own = new LinkedHashMap<>();
     private final Map<TableName, List<Part>> parts = new LinkedHashMap<>();
     private boolean appended;
 
     /** Why it takes nothing more, if it does not. */
     private @Nullable String unusable;
+
+    /** The last scan of an input's new rows with one filter. */
+    private record NewRows(Receipt receipt, ScanRequest request, Scan scan) {}
 
     Job(Tidewater client, JobRun run) {
         this.client = client;
@@ -61,7 +64,10 @@ public final class Job implements AutoCloseable {
                         ErrorCode.BAD_REQUEST, table + " is not among the inputs that " + this + " was opened with"));
     }
 
-    /** The input's rows that no earlier commit has read. The commit moves on only the inputs for which this was called. */
+    /**
+     * The input's rows that no earlier commit has read. The commit moves on only the inputs for which this was called, and is refused
+     * unless their rows have been read to the end or {@linkplain #markRead marked as read}.
+     */
     public Scan newRows(String input) {
         return newRows(input, ScanRequest.all());
     }
@@ -74,9 +80,17 @@ public final class Job implements AutoCloseable {
                     ErrorCode.BAD_REQUEST, "a job's new rows take no limit or since, which would skip some for ever");
         }
         checkUsable();
-        Scan rows = client.scan(receipt, request.withSince(run.state().positionIn(receipt.table())));
-        read.put(receipt.table(), rows);
+        ScanRequest since = request.withSince(run.state().positionIn(receipt.table()));
+        Scan rows = client.scan(receipt, since);
+        read.computeIfAbsent(receipt.table(), table -> new LinkedHashMap<>())
+                .put(String.valueOf(request.where()), new NewRows(receipt, since, rows));
         return rows;
+    }
+
+    /** Says that the job is done with this input's new rows, so that the commit moves past them whether or not it has read them. */
+    public void markRead(String input) {
+        checkUsable();
+        read.put(receipt(input).table(), new LinkedHashMap<>());
     }
 
     /** The schema in which this run writes to an output. */
@@ -108,20 +122,30 @@ public final class Job implements AutoCloseable {
         unusable = null;
     }
 
-    /** Ends the run, and returns the commit's number once every output has it. It is refused if the last scan of an input has failed. */
+    /** Ends the run, and returns the commit's number once every output has it. It is refused if it would skip unread rows. */
     public long commit() {
         checkUsable();
-        read.forEach((table, rows) -> {
-            if (rows.hasFailed()) {
-                unusable = "reading " + table + " has failed, and a commit would skip its rows for good";
-            }
-        });
-        checkUsable();
         unusable = "it has ended";
+        read.values().forEach(scans -> scans.values().forEach(this::refuseIfUnread));
         var finishing = new LinkedHashMap<TableName, CompletableFuture<Part>>();
         own.forEach((table, part) -> finishing.put(table, part.finishLater()));
         finishing.forEach((table, part) -> partsOf(table).add(client.await(part)));
         return client.await(client.async().jobs().commit(run.handle().havingRead(read.keySet()), parts));
+    }
+
+    private void refuseIfUnread(NewRows rows) {
+        TableName table = rows.receipt.table();
+        String why;
+        if (rows.scan.hasFailed()) {
+            why = "reading " + table + " has failed, and a commit would skip its rows for good. Run it again";
+        } else if (!rows.scan.hasGivenAllRows() && client.count(rows.receipt, rows.request) > 0) {
+            why = "it has not read all the new rows of " + table
+                    + ", and a commit would skip them for good. Read them to the end, or call markRead";
+        } else {
+            return;
+        }
+        abandon();
+        throw new TidewaterException(ErrorCode.BAD_REQUEST, this + " stored nothing: " + why);
     }
 
     /** Ends the run on purpose without a commit. The next run reads the same rows. */

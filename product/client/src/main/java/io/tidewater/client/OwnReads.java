@@ -1,12 +1,13 @@
 package io.tidewater.client;
 
-import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableName;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
@@ -20,55 +21,68 @@ final class OwnReads {
     /** Weak, since a program may forget to close a transaction. */
     private final Set<Watch> watches = Collections.newSetFromMap(new WeakHashMap<>());
 
-    /** @param glance the read was a count, or a scan with a limit, such as a job makes to report its progress */
-    private record Read(Receipt receipt, boolean glance) {
-        long order() {
-            return Position.parse(receipt.position()).map(Position::number).orElse(Long.MAX_VALUE);
-        }
-    }
-
-    /** One transaction's view of that. */
+    /**
+     * What one transaction has read. Nothing says which read a commit was made from, so the oldest counts. The exception is a filter
+     * that the transaction has replaced already. Earlier reads show rows that are gone, so the oldest read since that commit counts.
+     */
     final class Watch {
         private final TableName table;
-
-        /** What the next commit rests on. */
-        private @Nullable Read read;
-
-        /** Whether that read was made since the last commit. */
-        private boolean fresh;
+        private final Oldest ever = new Oldest();
+        private final Map<String, Oldest> sinceReplacing = new HashMap<>();
+        private boolean hasWholeRead;
 
         private Watch(TableName table) {
             this.table = table;
         }
 
-        /** The pinned name of the receipt that a commit rests on. Until the job reads again, it still works from the same rows. */
+        /** The receipt to check a replacement against, or null if the table has not been read. */
         @Nullable
-        String forCommit() {
+        Receipt forReplacing(String filter) {
             synchronized (OwnReads.this) {
-                fresh = false;
-                return read == null ? null : PinnedName.of(read.receipt);
+                Oldest since = sinceReplacing.get(filter);
+                return since == null || since.receipt == null ? ever.receipt : since.receipt;
+            }
+        }
+
+        void replaced(String filter) {
+            synchronized (OwnReads.this) {
+                sinceReplacing.put(filter, new Oldest());
             }
         }
 
         /** A glance never takes the place of a whole read, whose rows the job may still be working from. */
-        private boolean wants(boolean glance) {
-            return read == null || (glance == read.glance ? !fresh : read.glance);
+        private Stream<Oldest> affectedBy(boolean glance) {
+            return Stream.concat(
+                    Stream.of(ever), glance && hasWholeRead ? Stream.empty() : sinceReplacing.values().stream());
         }
 
-        /** Of the reads between two commits, the one with the oldest receipt counts. */
-        private void note(Read next) {
-            if (read != null && fresh) {
-                read = new Read((next.order() < read.order() ? next : read).receipt, next.glance && read.glance);
-            } else if (wants(next.glance)) {
-                read = next;
-                fresh = true;
-            }
+        private boolean wants(boolean glance) {
+            return affectedBy(glance).anyMatch(oldest -> oldest.receipt == null);
+        }
+
+        private void note(Receipt receipt, boolean glance) {
+            affectedBy(glance).forEach(oldest -> oldest.note(receipt));
+            hasWholeRead |= !glance;
         }
 
         void end() {
             synchronized (OwnReads.this) {
                 watches.remove(this);
             }
+        }
+    }
+
+    private static final class Oldest {
+        private @Nullable Receipt receipt;
+
+        void note(Receipt next) {
+            if (receipt == null || orderOf(next) < orderOf(receipt)) {
+                receipt = next;
+            }
+        }
+
+        private static long orderOf(Receipt receipt) {
+            return Position.parse(receipt.position()).map(Position::number).orElse(Long.MAX_VALUE);
         }
     }
 
@@ -79,7 +93,7 @@ final class OwnReads {
     }
 
     synchronized void noteScan(Receipt receipt, ScanRequest request) {
-        watchesOf(receipt.table()).forEach(watch -> watch.note(new Read(receipt, isGlance(request))));
+        watchesOf(receipt.table()).forEach(watch -> watch.note(receipt, isGlance(request)));
     }
 
     /** The client has taken this receipt, and may give it to another engine. */
@@ -98,6 +112,7 @@ final class OwnReads {
         return watchesOf(table).anyMatch(watch -> watch.wants(isGlance(request)));
     }
 
+    /** A count, or a scan with a limit, such as a job makes to report its progress. */
     private static boolean isGlance(ScanRequest request) {
         return request.count() || request.limit() != null;
     }

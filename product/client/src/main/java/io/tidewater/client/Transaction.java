@@ -73,19 +73,34 @@ public final class Transaction implements AutoCloseable {
     /**
      * The same, and removes the table's rows that pass the filter {@code replace} in that step. All the commit's rows must pass it.
      * If this client has scanned or checkpointed the table since the transaction was opened, the commit fails as {@link
-     * ErrorCode#ROWS_CHANGED} unless those rows are still as they were then.
+     * ErrorCode#ROWS_CHANGED} unless those rows are still as they were in the oldest version that it read.
      */
     public long commit(@Nullable String cursor, List<String> parts, @Nullable String replace) {
-        List<Part> parsed = parts.stream().map(Part::parse).toList();
-        String read = reads.forCommit();
-        return waiter.await(writer.commit(cursor, parsed, replace, replace == null ? null : read));
+        if (replace == null) {
+            return waiter.await(
+                    writer.commit(cursor, parts.stream().map(Part::parse).toList(), null, null));
+        }
+        try {
+            return commit(cursor, parts, replace, reads.forReplacing(replace));
+        } catch (TidewaterException refusal) {
+            if (refusal.code() != ErrorCode.ROWS_CHANGED && refusal.code() != ErrorCode.BAD_POSITION) {
+                throw refusal;
+            }
+            throw new TidewaterException(
+                    refusal.code(),
+                    refusal.getMessage()
+                            + ". The commit was checked against the transaction's oldest read."
+                            + " If it used a later one, give that receipt as the fourth argument",
+                    refusal);
+        }
     }
 
     /** The same, checked against the receipt {@code read}. If that is null, it replaces whatever rows pass the filter. */
     public long commit(@Nullable String cursor, List<String> parts, String replace, @Nullable Receipt read) {
         List<Part> parsed = parts.stream().map(Part::parse).toList();
-        reads.forCommit();
-        return waiter.await(writer.commit(cursor, parsed, replace, read == null ? null : PinnedName.of(read)));
+        long number = waiter.await(writer.commit(cursor, parsed, replace, read == null ? null : PinnedName.of(read)));
+        reads.replaced(replace);
+        return number;
     }
 
     /** Ends it on purpose without the rows since the last commit. */

@@ -107,6 +107,19 @@ class DoubtfulInputTest {
                 .isEqualTo("{\"id\":1,\"note\":" + json + "}\n{\"id\":2,\"note\":null}\n");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\nb", "C:\\\\scans", "\"C:\\\\scans\""})
+    void escapesAmongCommasNeedTheirFlagUnlessTheFileShowsThatNoDatabaseWroteIt(String cell) throws IOException {
+        String text = "id,note\n1," + cell + "\n2,tea\n";
+
+        assertThatThrownBy(() -> read(CSV, text, NOTES, PLAIN, Reading.PLAIN)).hasMessageContaining("--quoting");
+        String asText = read(CSV, text, NOTES, csv(null, Quoting.CSV, null), Reading.PLAIN);
+        for (String proof : List.of("C:\\temp", "a\\d", "\"a\\d\"", "\"say \"\"hi\"\"\"")) {
+            assertThat(read(CSV, text + "3," + proof + "\n", NOTES, PLAIN, Reading.PLAIN))
+                    .startsWith(asText);
+        }
+    }
+
     @Test
     void whereEscapesAreBetweenQuotesABackslashOutsideThemIsRefused() throws IOException {
         CsvOptions escaped = csv(null, Quoting.ESCAPED, null);
@@ -146,26 +159,26 @@ class DoubtfulInputTest {
                     .hasMessageContaining("--binary hex or base64");
             assertThat(read(format, text, "b binary", PLAIN, hex)).isEqualTo("{\"b\":\"AP8Qqw==\"}\n");
         }
-        assertThat(read(CSV, "b\n\\x00ff10ab\n", "b binary", PLAIN, Reading.PLAIN))
+        assertThat(read(CSV, "b\n\\x00ff10ab\n\\xab00\n", "b binary", PLAIN, Reading.PLAIN))
                 .contains("AP8Qqw==");
         assertThat(read(CSV, "b\nabcd\nAP8Qqw==\nAQ==\n", "b binary", PLAIN, Reading.PLAIN))
                 .contains("abcd");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0a", "00ff10", "DEADBEEF", "deadbeef", "0123456789abcdef"})
+    @ValueSource(strings = {"0a", "00ff", "beef", "AAEC", "AAAA", "00ff10", "DEADBEEF", "deadbeef", "0123456789abcdef"})
     void aRequestWithOneHexadecimalValueIsRefused(String digits) {
         Schema table = Schema.parse("b binary");
         byte[] hex = ("{\"b\":\"" + digits + "\"}").getBytes(UTF_8);
 
         assertThatThrownBy(() -> RowFormats.decode(RowFormat.JSONL, hex, table)).hasMessageContaining("hexadecimal");
-        assertThat(RowFormats.decode(RowFormat.JSONL, "{\"b\":\"AAEC\"}".getBytes(UTF_8), table)
+        assertThat(RowFormats.decode(RowFormat.JSONL, "{\"b\":\"AQID\"}".getBytes(UTF_8), table)
                         .get(0, 0))
-                .isEqualTo(new byte[] {0, 1, 2});
+                .isEqualTo(new byte[] {1, 2, 3});
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\\xAAbc", "\\x00\\xFF", "0x"})
+    @ValueSource(strings = {"\\xAAbc", "\\x0012", "\\x0012\n\\x00\n\\x99ab", "\\x00\\xFF", "0x"})
     void otherProgramsBytesAreNotMisread(String cell) {
         assertThatThrownBy(() -> read(CSV, "b\n" + cell + "\n", "b binary", PLAIN, Reading.PLAIN))
                 .hasMessageContaining("--binary hex");

@@ -77,6 +77,45 @@ class JobsTest {
     }
 
     @Test
+    void aRunCannotCommitPastRowsThatItHasNotRead() {
+        tidewater.createTable("unread.in", "id long");
+        try (var feed = tidewater.stream("unread.in", "feed")) {
+            feed.append(List.of(Map.of("id", 1)));
+        }
+        try (var job = tidewater.job("copy", List.of("unread.in"))) {
+            job.newRows("unread.in").close();
+            assertThatThrownBy(job::commit).hasMessageContaining("has not read all the new rows of unread.in");
+        }
+        for (long rows : List.of(1L, 0L)) {
+            try (var job = tidewater.job("copy", List.of("unread.in"))) {
+                assertThat(job.newRows("unread.in").count()).isEqualTo(rows);
+                if (rows > 0) {
+                    job.markRead("unread.in");
+                }
+                job.commit();
+            }
+        }
+    }
+
+    @Test
+    void aScanBetweenTwoCommitsDoesNotPassForWhatTheSecondHasRead() {
+        tidewater.createTable("reread.t", "id long");
+        try (var out = tidewater.transaction("reread.t", "days")) {
+            for (int round = 0; round < 2; round++) {
+                tidewater.scan("reread.t").readAll();
+                out.append(List.of(Map.of("id", 1)));
+                out.commit(null, List.of(), "id = 1");
+            }
+            try (var late = tidewater.stream("reread.t", "late")) {
+                late.append(List.of(Map.of("id", 2)));
+            }
+            tidewater.scan("reread.t").readAll();
+            assertThatThrownBy(() -> out.commit(null, List.of(), "id = 2")).hasMessageContaining("fourth argument");
+        }
+        assertThat(ids("reread.t")).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
     void overHttpACommitMayBeRepeatedThroughAnyNodeButNotChanged() {
         Http http = shared.first;
         List.of("curljob.in", "curljob.a", "curljob.b").forEach(http::createTable);

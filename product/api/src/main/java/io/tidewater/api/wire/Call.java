@@ -588,10 +588,18 @@ public sealed interface Call<R extends Reply> {
      *
      * @param replaces the only other holder whose parts it may let go of
      * @param commits how many of the job's commits the output must have
+     * @param committer the holder that must have made the last of them, or 0 if there is none
      */
     @JsonTypeName("reserve_parts")
     record ReserveParts(
-            TableName table, JobName job, long token, long replaces, long commits, List<Part> parts, long incarnation)
+            TableName table,
+            JobName job,
+            long token,
+            long replaces,
+            long commits,
+            long committer,
+            List<Part> parts,
+            long incarnation)
             implements ToTablet<Reply.Reserved>, BetweenShards {}
 
     /**

@@ -48,6 +48,7 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     private int failures;
     private @Nullable RowBatch ahead;
     private boolean ended;
+    private boolean counted;
     private @Nullable RuntimeException failure;
     private volatile boolean closed;
 
@@ -104,6 +105,11 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     /** Whether reading it has thrown. */
     public boolean hasFailed() {
         return failure != null;
+    }
+
+    /** Whether it has given out its last row. Rows that were only counted have not been given out. */
+    public boolean hasGivenAllRows() {
+        return ended && !counted && !request.count();
     }
 
     /**
@@ -266,6 +272,7 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     public long count() {
         try (this) {
             while (lookAhead()) {
+                counted = true;
                 ahead = null;
             }
             return request.count() ? response.reader.count() : given;

@@ -102,6 +102,25 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         return quoted[cell] && mayHaveEscapes(from(cell), to(cell));
     }
 
+    /**
+     * Whether an export with escapes cannot have this value. It would have doubled the backslash in a path such as {@code C:\temp}
+     * and any that starts no escape, and would have put one before a quote between quotes.
+     */
+    boolean isUnlikeAnExport(int cell) {
+        int from = from(cell);
+        int to = to(cell);
+        for (int at = from; at < to; at++) {
+            if (text[at] == '\\') {
+                boolean afterDrive = at == from + 2 && text[at - 1] == ':' && Character.isLetter(text[from]);
+                return (afterDrive && (at + 1 == to || text[at + 1] != '\\'))
+                        || !(isDatabaseNull(cell) || mayHaveDatabaseEscapes(cell) || mayHaveQuotedEscapes(cell));
+            } else if (text[at] == '"' && quoted[cell]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean spansLines() {
         for (int cell = 0; cell < count; cell++) {
             for (int at = from(cell); quoted[cell] && at < to(cell); at++) {

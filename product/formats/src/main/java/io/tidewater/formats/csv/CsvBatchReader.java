@@ -39,7 +39,7 @@ public final class CsvBatchReader extends TextBatchReader {
     private boolean mayRepeatNames;
 
     CsvBatchReader(CsvInput input, Schema target, Reading reading, Budget budget) {
-        super(target, budget, TextValues.ofFile(reading), reading.rounding());
+        super(target, budget, new TextValues(reading, input.databaseText().isDeclared()), reading.rounding());
         this.reading = reading;
         this.input = input;
         mayRepeatNames = input.mayStartWithNames();
@@ -91,6 +91,7 @@ public final class CsvBatchReader extends TextBatchReader {
     @Override
     protected boolean readRow() throws IOException {
         if (!input.nextRow()) {
+            input.databaseText().refuseIfInDoubt();
             return false;
         }
         Cells cells = input.cells();

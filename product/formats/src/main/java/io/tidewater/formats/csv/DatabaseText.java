@@ -7,10 +7,14 @@ import io.tidewater.api.rows.BadRowException;
  * keep its escapes, and have two characters where the database had a null.
  */
 final class DatabaseText {
+    private final boolean isDeclared;
     private final boolean nullInDoubt;
     private final boolean escapesInDoubt;
 
-    /** Databases separate with tabs unless told otherwise. In other files it takes a database's null to raise the doubt. */
+    /** A pipe's rows are sent as they come, so its doubt cannot wait for the rest to settle it. */
+    private final boolean isPiped;
+
+    /** Whether it is separated by tabs or bars, or has a database's null. Escapes then raise a doubt that no other value settles. */
     private boolean mayBeAnExport;
 
     private boolean sawEscapes;
@@ -20,11 +24,21 @@ final class DatabaseText {
 
     private boolean sawQuotedEscapes;
 
+    /** Whether some value is spelt as no database would export it, which shows that the file's backslashes are text. */
+    private boolean sawPlainText;
+
     DatabaseText(CsvOptions options, Dialect dialect) {
+        isDeclared = options.hasEscapes();
+        isPiped = options.origin().unendedLine() != null;
         escapesInDoubt = options.quoting() == null;
         nullInDoubt = escapesInDoubt && options.nullText() == null;
         hasDatabaseNulls = Cells.DATABASE_NULL.equals(options.nullText());
         mayBeAnExport = dialect.mayBeUnquoted() || hasDatabaseNulls;
+    }
+
+    /** Whether the user has said that the file is such an export. */
+    boolean isDeclared() {
+        return isDeclared;
     }
 
     /** Takes in what another stretch of the file has shown, unless the two together raise the doubt. Says whether it did. */
@@ -37,6 +51,7 @@ final class DatabaseText {
         mayBeAnExport |= other.mayBeAnExport;
         sawQuotedEscapes |= other.sawQuotedEscapes;
         hasDatabaseNulls |= other.hasDatabaseNulls;
+        sawPlainText |= other.sawPlainText;
         return true;
     }
 
@@ -56,6 +71,9 @@ final class DatabaseText {
         if (verbatim && escapesInDoubt && !sawQuotedEscapes) {
             sawQuotedEscapes = cells.mayHaveQuotedEscapes(cell);
         }
+        if (verbatim && escapesInDoubt && !sawPlainText) {
+            sawPlainText = cells.isUnlikeAnExport(cell);
+        }
         if (sawQuotedEscapes && hasDatabaseNulls) {
             throw new BadRowException(
                     "the backslashes between quotes here, or on an earlier line, may be escapes or text:"
@@ -64,6 +82,19 @@ final class DatabaseText {
         if (sawEscapes && mayBeAnExport) {
             throw new BadRowException("the backslashes here, or on an earlier line, may be escapes or text: give"
                     + " --quoting backslash for a database's text export, or --quoting csv if they are text");
+        }
+        if (isPiped) {
+            refuseIfInDoubt();
+        }
+    }
+
+    /** Refuses an input that has backslashes, if a database could have written them all. */
+    void refuseIfInDoubt() {
+        if ((sawEscapes || sawQuotedEscapes) && !sawPlainText) {
+            throw new BadRowException(
+                    "the backslashes here, or on an earlier line, may be escapes or text: give --quoting "
+                            + (sawEscapes ? "backslash" : "escaped")
+                            + " for a database's export, or --quoting csv if they are text");
         }
     }
 }

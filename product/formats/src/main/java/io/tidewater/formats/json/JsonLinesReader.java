@@ -22,7 +22,7 @@ public final class JsonLinesReader extends TextBatchReader {
                 JsonInput.parserOf(in, target, JsonInput.MOST_FRAME_BYTES, reading),
                 target,
                 new Budget(),
-                TextValues.ofFile(reading),
+                new TextValues(reading),
                 reading);
     }
 
@@ -37,7 +37,7 @@ public final class JsonLinesReader extends TextBatchReader {
     public static RowBatch decode(byte[] bytes, Schema target, Reading reading, int limitBytes) {
         try (JsonParser parser = parserOf(bytes, target, limitBytes, reading)) {
             refuseTooManyRows(bytes, target, reading, limitBytes);
-            return new JsonLinesReader(parser, target, new Budget(limitBytes), TextValues.ofRequest(reading), reading)
+            return new JsonLinesReader(parser, target, new Budget(limitBytes), new TextValues(reading), reading)
                     .readUpTo(Long.MAX_VALUE);
         } catch (IOException e) {
             throw JsonInput.invalid(e);

@@ -16,16 +16,22 @@ import org.jspecify.annotations.Nullable;
 final class BinaryText {
     private static final Pattern HEX = Pattern.compile("(?:0[xX])?(?:[0-9a-f]++|[0-9A-F]++)|0[xX]");
     private static final Pattern POSTGRES = Pattern.compile("\\\\x[0-9a-f]*+");
+
+    /** DuckDB prints a byte that is no plain character as two upper-case digits, and the characters after it as they are. */
+    private static final Pattern DUCKDB = Pattern.compile("\\\\x(?:[0189]\\d|2[27]).*");
+
     private static final Pattern PREFIX = Pattern.compile("^(?:0[xX]|\\\\x)");
 
     private final @Nullable BinarySpelling spelling;
     private @Nullable String firstLikeHex;
     private long likeHex;
     private long unlikeHex;
-    private long telltaleDigits;
-    private boolean unpadded;
+    private @Nullable String firstLikeDuckDb;
+    private boolean unlikeDuckDb;
 
-    BinaryText(@Nullable BinarySpelling spelling) {
+    /** @param unlikeDuckDb whether the input is known not to be DuckDB's */
+    BinaryText(@Nullable BinarySpelling spelling, boolean unlikeDuckDb) {
+        this.unlikeDuckDb = unlikeDuckDb;
         this.spelling = spelling;
     }
 
@@ -35,6 +41,9 @@ final class BinaryText {
         if (marked && !POSTGRES.matcher(text).matches()) {
             throw new BadRowException(Lexer.show(text) + " may mix bytes and text, as DuckDB prints a blob: export"
                     + " the column with hex(), and give --binary hex");
+        }
+        if (marked) {
+            countMarked(text);
         }
         if (spelling == BinarySpelling.HEX || marked) {
             try {
@@ -60,14 +69,25 @@ final class BinaryText {
         }
         likeHex++;
         firstLikeHex = firstLikeHex == null ? text : firstLikeHex;
-        // Base64 spells a run of zero bytes with the letter A, and is padded to a multiple of four characters.
-        telltaleDigits += text.chars().filter(c -> c != 'A').count();
-        unpadded |= text.length() % 4 != 0;
     }
 
-    /** Refuses the column if half of its values so far may be hexadecimal, and have at least so many digits together. */
-    void refuseIfInDoubt(int leastDigits) {
-        if (firstLikeHex != null && likeHex >= unlikeHex && (unpadded || telltaleDigits >= leastDigits)) {
+    /** Both programs mean the same by a single byte. */
+    private void countMarked(String text) {
+        if (!DUCKDB.matcher(text).matches()) {
+            unlikeDuckDb = true;
+        } else if (firstLikeDuckDb == null && text.length() > 4) {
+            firstLikeDuckDb = text;
+        }
+    }
+
+    /** Refuses the column if half of its values so far may be hexadecimal, or if DuckDB may have printed them all. */
+    void refuseIfInDoubt() {
+        if (firstLikeDuckDb != null && !unlikeDuckDb) {
+            throw new BadRowException("values such as " + Lexer.show(firstLikeDuckDb)
+                    + " may be hexadecimal, as PostgreSQL prints bytes, or a byte and then text, as DuckDB does:"
+                    + " give --binary hex, and export a column of DuckDB's with hex() first");
+        }
+        if (firstLikeHex != null && likeHex >= unlikeHex) {
             throw new BadRowException("values such as " + Lexer.show(firstLikeHex)
                     + " may be hexadecimal or Base64: give --binary hex or base64");
         }

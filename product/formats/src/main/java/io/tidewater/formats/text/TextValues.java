@@ -14,27 +14,19 @@ import java.util.Map;
 
 /** Reads the values of one text input, with what its user has said about times and bytes. */
 public final class TextValues {
-    /**
-     * Programs send Base64 in requests of a single row. Three random bytes look hexadecimal once in 140 times, so four digits must
-     * pass. Six bytes do so once in 33,000 times.
-     */
-    private static final int DIGITS_IN_DOUBT_IN_A_REQUEST = 5;
 
     private final Reading reading;
-    private final int digitsInDoubt;
+    private final boolean isTextExport;
     private final Map<Field, BinaryText> binaries = new LinkedHashMap<>();
 
-    private TextValues(Reading reading, int digitsInDoubt) {
+    public TextValues(Reading reading) {
+        this(reading, false);
+    }
+
+    /** @param isTextExport whether the user has called the input a database's text export, which DuckDB does not write */
+    public TextValues(Reading reading, boolean isTextExport) {
+        this.isTextExport = isTextExport;
         this.reading = reading;
-        this.digitsInDoubt = digitsInDoubt;
-    }
-
-    public static TextValues ofFile(Reading reading) {
-        return new TextValues(reading, 1);
-    }
-
-    public static TextValues ofRequest(Reading reading) {
-        return new TextValues(reading, DIGITS_IN_DOUBT_IN_A_REQUEST);
     }
 
     public static boolean isTime(Type type) {
@@ -56,7 +48,7 @@ public final class TextValues {
     public void append(String text, ColumnBuilder out) {
         Type type = out.field().type();
         if (type.kind() == Type.Kind.BINARY) {
-            out.append(binaries.computeIfAbsent(out.field(), _ -> new BinaryText(reading.binary()))
+            out.append(binaries.computeIfAbsent(out.field(), _ -> new BinaryText(reading.binary(), isTextExport))
                     .parse(text));
         } else {
             out.append(isTime(type) && EpochUnit.isCount(text) ? timeOf(text, type) : text);
@@ -67,7 +59,7 @@ public final class TextValues {
     void checkColumns() {
         binaries.forEach((field, column) -> {
             try {
-                column.refuseIfInDoubt(digitsInDoubt);
+                column.refuseIfInDoubt();
             } catch (BadRowException e) {
                 throw e.within(field.name());
             }

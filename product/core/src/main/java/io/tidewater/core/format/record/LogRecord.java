@@ -278,9 +278,17 @@ public sealed interface LogRecord {
      * At the home of a job's output: the job's transaction passes to a holder, as by a {@link Hold}, and these parts become its own.
      *
      * @param commits how many the transaction must have
+     * @param committer the holder that must have made the last of them, or 0 if there is none
      */
     @Since(5)
-    record Reserve(TabletRef tablet, String name, long token, long replaces, long commits, List<ReservedPart> parts)
+    record Reserve(
+            TabletRef tablet,
+            String name,
+            long token,
+            long replaces,
+            long commits,
+            long committer,
+            List<ReservedPart> parts)
             implements OfTablet {}
 
     record ReservedPart(String id, int batches) {}

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record SavedJob(long commit, List<Input> inputs, List<Output> outputs) {
     private static final String COMMIT = "commit ";
     private static final Pattern NUMBER = Pattern.compile("^" + COMMIT + "(\\d{1,18})");
+    private static final String BY = " by ";
 
     public record Input(TableName table, String position) {}
 
@@ -58,12 +59,22 @@ public record SavedJob(long commit, List<Input> inputs, List<Output> outputs) {
         return outputs.stream().filter(output -> output.lastCommit == commit).toList();
     }
 
-    /** What those outputs save with their rows. A backup finds the positions in it, and keeps the inputs from being behind them. */
-    public String outputsCursor() {
-        return inputs.stream().map(input -> " " + input.position).collect(Collectors.joining("", COMMIT + commit, ""));
+    /**
+     * What one of those outputs saves with its rows. The holder's token tells this commit from one with the same number before the
+     * job was deleted. A backup finds the positions in it, and keeps the inputs from being behind them.
+     */
+    public String cursorFor(Output output) {
+        return inputs.stream()
+                .map(input -> " " + input.position)
+                .collect(Collectors.joining("", COMMIT + commit, BY + output.token));
     }
 
-    /** The job's number for the commit that saved this {@link #outputsCursor}. */
+    /** Whether an output's cursor was saved by the holder with this token. */
+    public static boolean isBy(long token, @Nullable String outputsCursor) {
+        return outputsCursor != null && outputsCursor.endsWith(BY + token);
+    }
+
+    /** The job's number for the commit that saved this {@linkplain #cursorFor cursor}. */
     public static Optional<Long> commitIn(@Nullable String outputsCursor) {
         return Optional.ofNullable(outputsCursor)
                 .flatMap(cursor -> NUMBER.matcher(cursor).results().findFirst())

@@ -202,7 +202,7 @@ public final class JobCalls {
                 .thenCompose(_ -> Futures.all(call.outputs().stream()
                         .map(output -> {
                             SavedJob.Output known = before.output(output.table());
-                            return reserve(call, output, known.commits(), known.token())
+                            return reserve(call, output, known, known.token())
                                     .thenAccept(count -> rows.put(output.table(), count));
                         })
                         .toList()))
@@ -218,19 +218,21 @@ public final class JobCalls {
      * Gives the number of rows that the output has reserved. If it holds another copy's parts, they can go only if that copy came
      * before this one, and so can never commit. A write here, after its token was seen, proves that.
      */
-    private CompletableFuture<Long> reserve(Call.CommitJob call, JobOutput output, long commits, long replaces) {
+    private CompletableFuture<Long> reserve(
+            Call.CommitJob call, JobOutput output, SavedJob.Output known, long replaces) {
         return context.call(new Call.ReserveParts(
                         output.table(),
                         call.job(),
                         call.token(),
                         replaces,
-                        commits,
+                        known.commits(),
+                        known.token(),
                         output.parts(),
                         context.state().incarnation()))
                 .thenCompose(reserved -> reserved.holder() == call.token()
                         ? Futures.completed(reserved.rows())
                         : confirmHolder(call, call.token())
-                                .thenCompose(_ -> reserve(call, output, commits, reserved.holder())));
+                                .thenCompose(_ -> reserve(call, output, known, reserved.holder())));
     }
 
     private CompletableFuture<Void> confirmHolder(Call.ToJob<?> call, long token) {

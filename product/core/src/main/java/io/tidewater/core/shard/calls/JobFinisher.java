@@ -100,7 +100,7 @@ final class JobFinisher {
                     output.token(),
                     output.commits(),
                     output.lastRows(),
-                    saved.outputsCursor(),
+                    saved.cursorFor(output),
                     context.state().incarnation());
             return context.call(call).handle((_, thrown) -> {
                 if (thrown != null) {

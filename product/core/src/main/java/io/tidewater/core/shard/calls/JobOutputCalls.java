@@ -43,6 +43,7 @@ public final class JobOutputCalls {
                 call.token(),
                 call.replaces(),
                 call.commits(),
+                call.committer(),
                 call.parts().stream()
                         .map(part -> new LogRecord.ReservedPart(part.id(), part.batches()))
                         .toList());

@@ -6,6 +6,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedJob;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import java.util.ArrayList;
@@ -100,14 +101,19 @@ public final class JobRecords {
     private static Optional<Outcome> refusalIfChanged(LogRecord.Reserve record, SavedTransaction entry, Tablet home) {
         JobName job = JobName.ofTransaction(record.name()).orElseThrow();
         TableName table = home.ref().table();
-        if (entry.stopped() || entry.commits() != record.commits()) {
+        boolean sameCount = entry.commits() == record.commits();
+        if (entry.stopped()
+                || !sameCount
+                || (entry.commits() > 0 && !SavedJob.isBy(record.committer(), entry.cursor()))) {
             return Optional.of(changed(
                     "job %s has made %d commits to %s, and that table %s. One of them was dropped, restored or has lost rows, so going on could skip or double rows. Make the job's outputs again, or accept this one as it is with `tidewater %s`"
                             .formatted(
                                     job,
                                     record.commits(),
                                     table,
-                                    entry.stopped() ? "may lack some" : "has " + entry.commits(),
+                                    entry.stopped()
+                                            ? "may lack some"
+                                            : sameCount ? "has other ones" : "has " + entry.commits(),
                                     record.commits() > 0
                                             ? "job forget " + job + " " + table
                                             : "transaction delete " + table + " " + record.name())));
